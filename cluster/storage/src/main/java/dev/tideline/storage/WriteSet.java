@@ -347,6 +347,11 @@ public final class WriteSet implements AutoCloseable {
                 : Optional.of(new LoadClaim(loadId, user, targets, hasReadItsWrites));
     }
 
+    /** The ids of the tables whose rows it writes. */
+    public Set<Long> tablesWritten() {
+        return TransactionStep.tablesWritten(steps);
+    }
+
     /** Whether it has run a write that adds rows, even if that found none. */
     public boolean hasWritten() {
         return steps.stream().anyMatch(Append.class::isInstance);

@@ -16,7 +16,6 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
 import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.bind.ColumnLists;
-import dev.tideline.sql.bind.ConflictAction;
 import dev.tideline.sql.bind.CorrectionBinder;
 import dev.tideline.sql.bind.Defaults;
 import dev.tideline.sql.bind.FunctionBody;
@@ -465,18 +464,18 @@ public final class Planner {
         QueryNode parts = resolved(insert.parts().tree(), resolver);
         QueryNode source = resolved(insert.source().tree(), resolver);
         Optional<OnConflict> onConflict = insert.onConflict().map(clause -> resolved(clause, resolver));
-        AtomicReference<ConflictAction> action = new AtomicReference<>();
+        AtomicReference<UpsertBinder.Upsert> last = new AtomicReference<>();
         java.util.function.Function<Binding, Plan> bind = binding -> {
             UpsertBinder.Upsert upsert = new UpsertBinder(binding, parts, insert.table(), onConflict)
                     .bind(source, insert.columns(), insert.returning());
-            action.set(upsert.action());
+            last.set(upsert);
             return upsert.rows();
         };
         Plan rows = guarded(insert.parts(), context, () -> {
             settleTypes(parameters, context, bind::apply);
             return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));
         });
-        return new UpsertBinder.Upsert(rows, action.get());
+        return new UpsertBinder.Upsert(rows, last.get().action(), last.get().givenColumns());
     }
 
     private Plan plan(Statement.Correct statement, Context context, Parameters parameters) {

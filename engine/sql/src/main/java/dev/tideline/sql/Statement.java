@@ -202,6 +202,10 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
         public boolean returnsRows() {
             return !returning.isEmpty();
         }
+
+        public Insert onlyRows() {
+            return new Insert(table, columns, overridesIdentity, source, Optional.empty(), List.of(), parts);
+        }
     }
 
     /** It may delete rows. */

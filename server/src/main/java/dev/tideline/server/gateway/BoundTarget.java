@@ -13,11 +13,9 @@ import dev.tideline.columns.table.MessageTarget.Keep;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.kafka.FieldReader;
 import dev.tideline.server.kafka.MessageRows;
-import dev.tideline.server.keys.TableChecks;
 import dev.tideline.server.session.Request;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
@@ -34,8 +32,7 @@ import java.util.stream.Collectors;
 
 /** One table of a source, as one statement finds it. Making it checks the user's rights, and that the definition still fits. */
 final class BoundTarget {
-    final TableSnapshot content;
-    final TableChecks checks;
+    final WriteTarget door;
     final ConflictAction action;
 
     /** Adds the columns that no message gives. */
@@ -66,8 +63,13 @@ final class BoundTarget {
                 .find(target.table())
                 .orElseThrow(() -> new SqlException(SqlState.CONCURRENT_CHANGE, "a table has been dropped"));
         String name = RelationName.of(object.name()).qualified();
-        this.content = names.content(name, Privilege.INSERT);
-        this.table = content.table();
+        this.door = request.statement() instanceof MessageStatement
+                ? WriteTarget.open(name, Privilege.INSERT, false, probes, request, write)
+                : WriteTarget.toCheck(name, Privilege.INSERT, probes, request, write);
+        this.table = door.table();
+        if (table.id() != object.id()) {
+            throw new SqlException(SqlState.CONCURRENT_CHANGE, "a table has been replaced");
+        }
         this.topic = source.topic();
         if (names.viewer().permissions().isUnderPolicies(object)) {
             throw SqlException.notSupported("A source whose owner is under the policies of " + object);
@@ -89,7 +91,6 @@ final class BoundTarget {
         }
         require(!readers.isEmpty(), "has none of the source's columns left");
         this.completing = columns.completing(named, List.copyOf(readers.keySet()));
-        this.checks = new ConstraintChanges(planner, probes, request, write).checksOf(table);
         this.key = target.keep() == Keep.ALL ? List.of() : primaryKey(table);
         require(
                 target.keep() == Keep.ALL || (!key.isEmpty() && readers.keySet().containsAll(key)),

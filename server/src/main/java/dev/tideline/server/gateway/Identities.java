@@ -11,8 +11,6 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.table.Table;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Plan;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.tree.Correction;
@@ -27,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -52,7 +51,7 @@ final class Identities {
     }
 
     /** How many values of its table's identity column an INSERT leaves to be drawn. Fails with 428C9 if it gives any that it may not. */
-    static long leftOpenBy(Statement.Insert insert, Plan plan, Table table, IdentityColumn identity) {
+    static long leftOpenBy(Statement.Insert insert, IntSupplier givenColumns, Table table, IdentityColumn identity) {
         int place = ColumnLists.ordinals(insert.columns(), table).indexOf(identity.column());
         QueryNode source = insert.source().tree();
         List<Boolean> areOpen = source instanceof QueryNode.ValuesList values
@@ -61,10 +60,7 @@ final class Identities {
                                 || place >= row.size()
                                 || row.get(place) instanceof ExpressionNode.DefaultValue)
                         .toList()
-                : List.of(place < 0
-                        || (insert.columns().isEmpty()
-                                && !hasOutput(source, place)
-                                && isNull(plan, identity.column())));
+                : List.of(place < 0 || (insert.columns().isEmpty() && place >= givenColumns.getAsInt()));
         if (identity.isAlways() && areOpen.contains(false) && !insert.overridesIdentity()) {
             throw new SqlException(
                     SqlState.GENERATED_ALWAYS,
@@ -158,22 +154,5 @@ final class Identities {
         return LongStream.range(0, count)
                 .map(index -> before.next() + index * before.step())
                 .toArray();
-    }
-
-    private static boolean hasOutput(QueryNode query, int place) {
-        return switch (query) {
-            case QueryNode.Select select -> select.items().size() > place;
-            case QueryNode.With with -> hasOutput(with.body(), place);
-            case QueryNode.Ordered ordered -> hasOutput(ordered.query(), place);
-            case QueryNode.SetOperation operation -> hasOutput(operation.left(), place);
-            case QueryNode.Locking locking -> hasOutput(locking.query(), place);
-            case QueryNode.ValuesList values -> values.rows().getFirst().size() > place;
-        };
-    }
-
-    private static boolean isNull(Plan plan, int column) {
-        return plan instanceof Plan.Project project
-                && project.expressions().get(column) instanceof Expression.Literal literal
-                && literal.value() == null;
     }
 }

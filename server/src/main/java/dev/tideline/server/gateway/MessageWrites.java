@@ -38,7 +38,7 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
             case MessageStatement.DeleteKeys delete ->
                 delete(bind(delete.source(), delete.target(), request, write), delete.messages(), request, write);
             case MessageStatement.AddRows add ->
-                "INSERT 0 " + add(bind(add.source(), add.target(), request, write), add, write);
+                "INSERT 0 " + add(bind(add.source(), add.target(), request, write), add);
         };
     }
 
@@ -61,7 +61,7 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
             StringJoiner values = new StringJoiner(", ", "(", ")");
             for (int index = 0; index < target.key.size(); index++) {
                 parameters.add(new Planner.Parameter(
-                        target.content.table().column(target.key.get(index)).type(),
+                        target.door.table().column(target.key.get(index)).type(),
                         keys.column(index).get(row)));
                 values.add("$" + parameters.size());
             }
@@ -76,7 +76,7 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
         return corrections.correct(delete, new Request(request.text(), delete, parameters), write);
     }
 
-    private static long add(BoundTarget target, MessageStatement.AddRows add, WriteStatement write) throws IOException {
+    private static long add(BoundTarget target, MessageStatement.AddRows add) {
         List<KafkaMessage> messages = add.messages();
         int[] places = placesOf(
                 messages, message -> message.value() != null || !add.errors().isEmpty());
@@ -86,12 +86,12 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
         Batch admitted = admit(
                 target, target.completing.apply(target.values().values(messages, places, add.errors()::get)), places);
         Batch rows = target.key.isEmpty() ? admitted : survivors(target, admitted, messages);
-        write.addRowsUncounted(target.content, target.checks, target.action, rows);
+        target.door.addRowsUncounted(target.action, rows);
         return rows.size();
     }
 
     private static Batch admit(BoundTarget target, Batch rows, int[] places) {
-        return Tentative.value(() -> target.checks.admit(rows)).orElseThrow(() -> {
+        return Tentative.value(() -> target.door.checks().admit(rows)).orElseThrow(() -> {
             Map<Integer, SqlException> bad = new TreeMap<>();
             findBad(target, rows, 0, rows.size(), (row, cause) -> bad.put(places[row], cause));
             return new BadMessages(bad);
@@ -101,7 +101,7 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
     private static void findBad(
             BoundTarget target, Batch rows, int from, int count, BiConsumer<Integer, SqlException> bad) {
         try {
-            target.checks.admit(Batches.slice(rows, from, count));
+            target.door.checks().admit(Batches.slice(rows, from, count));
         } catch (SqlException failure) {
             Tentative.requireCausedByValues(failure);
             if (count == 1) {
@@ -137,7 +137,7 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
                         new SqlException(
                                 SqlState.INTEGRITY_VIOLATION,
                                 "its key is not the primary key of its row in %s, so no tombstone could delete that"
-                                        .formatted(target.content.table().name())));
+                                        .formatted(target.door.table().name())));
             }
             kept.merge(key, row++, (old, next) -> replaces(target, rows, next, old) ? next : old);
         }

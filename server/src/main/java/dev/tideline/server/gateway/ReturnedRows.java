@@ -6,6 +6,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.spill.BlockStore;
 import dev.tideline.columns.spill.StoredBlock;
+import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Rows;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -22,7 +23,11 @@ final class ReturnedRows implements AutoCloseable {
     private long bytes;
     private boolean isHandedOver;
 
-    ReturnedRows(List<Column> columns, MemoryBudget memory) {
+    /** Fails, before anything is written, if the client has been told of other columns. */
+    ReturnedRows(List<Column> columns, MemoryBudget memory, Client client) {
+        if (!columns.isEmpty()) {
+            client.willReturn(columns);
+        }
         this.columns = columns;
         this.budget = memory.forQuery(new Object());
         this.disk = new BlockStore(budget);

@@ -17,24 +17,28 @@ import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.WholeSegments;
-import dev.tideline.server.keys.TableChecks;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.bind.CorrectionBinder;
 import dev.tideline.sql.tree.Correction;
-import dev.tideline.storage.Write;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs DELETE, UPDATE, MERGE and TRUNCATE. Each method returns the command tag. */
 record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
     String truncate(Statement.Truncate truncate, WriteStatement write) {
         StatementSnapshot view = write.view();
-        truncate.tables().forEach(write::awaitUnlocked);
+        // A wait for one of them renews the snapshot, in which another may be locked again.
+        for (String locked; (locked = firstLocked(truncate.tables(), write)) != null; ) {
+            write.awaitUnlocked(locked, Privilege.TRUNCATE, true);
+        }
         List<Table> tables = truncate.tables().stream()
                 .map(name -> view.names().content(name, Privilege.TRUNCATE).table())
                 .toList();
@@ -50,23 +54,33 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
         return "TRUNCATE TABLE";
     }
 
+    private static @Nullable String firstLocked(List<String> tables, WriteStatement write) {
+        return tables.stream()
+                .filter(name -> write.inTheWay(name, Privilege.TRUNCATE, true).isPresent())
+                .findFirst()
+                .orElse(null);
+    }
+
     String correct(Statement.Correct statement, Request request, WriteStatement write) {
         StatementSnapshot view = write.view();
         Correction correction = statement.correction();
-        write.awaitUnlocked(statement.table());
-        Table table = correction.privileges().stream()
-                .map(needed -> view.names().content(statement.table(), needed))
-                .toList()
-                .getFirst()
-                .table();
+        WriteTarget target = WriteTarget.open(
+                statement.table(),
+                correction.privileges().iterator().next(),
+                true,
+                new TableProbes(planner, queries),
+                request,
+                write);
+        correction.privileges().forEach(needed -> view.names().content(statement.table(), needed));
+        Table table = target.table();
         Plan plan = planner.plan(statement, view.context(request));
+        write.noteSource(plan);
         if (correction.addsRows()) {
-            TableChecks checks =
-                    new ConstraintChanges(planner, new TableProbes(planner, queries), request, write).checksOf(table);
-            plan = checks.guarding(
-                    plan,
-                    new Expression.Reference(RowChanges.of(table).columns().size() - 1, Type.BOOLEAN));
-            write.keys().noteTable(table);
+            plan = target.checks()
+                    .guarding(
+                            plan,
+                            new Expression.Reference(
+                                    RowChanges.of(table).columns().size() - 1, Type.BOOLEAN));
             correction
                     .actions()
                     .forEach(action -> Identities.checkAssignments(
@@ -79,8 +93,11 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
             view.stageRowsOf(Set.of(table.name()));
             count += strikeOff(table, WholeSegments.passing(plan, contentOf(table, view)), view);
         }
-        try (ReturnedRows returned = new ReturnedRows(CorrectionBinder.returned(plan, correction), memory)) {
-            RowChanges.Totals totals = run(correction, table, plan, returned, request, write);
+        try (ReturnedRows returned = new ReturnedRows(
+                CorrectionBinder.returned(plan, correction),
+                memory,
+                write.caller().client())) {
+            RowChanges.Totals totals = run(correction, target, plan, returned, request, write);
             requireEachOnce(correction.verb(), totals);
             view.changes().delete(table, totals.deleted(), committed);
             write.caller().noteWrite(view.changes(), table);
@@ -100,41 +117,33 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
     /** The workers store any new rows and name the old ones, unless they are few, or are to be returned. */
     private RowChanges.Totals run(
             Correction correction,
-            Table table,
+            WriteTarget target,
             Plan plan,
             ReturnedRows returned,
             Request request,
             WriteStatement write) {
-        StatementSnapshot view = write.view();
+        Table table = target.table();
         RowChanges changes = new RowChanges();
-        boolean addsKeys = addsKeys(correction, table);
-        Write added = correction.addsRows() ? view.changes().write(contentOf(table, view)) : null;
-        Execution execution = added != null && correction.returning().isEmpty()
-                ? queries.startInto(RowChanges.of(table), request.text(), plan, view, write.caller())
-                : queries.start(request.text(), () -> plan, view, write.caller());
-        try (Rows rows = execution.rows()) {
-            for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
-                Batch changed = returned.takeFrom(batch);
-                if (added == null) {
-                    changes.delete(changed, 0);
-                } else {
-                    Batch kept = changes.split(changed, table);
-                    if (kept.size() > 0) {
-                        added.add(kept);
-                        if (addsKeys) {
-                            write.keys().noteRows(table, kept);
-                        }
-                    }
+        Function<Consumer<Batch>, WriteTarget.Stored> source = out -> {
+            Execution execution = correction.addsRows()
+                            && correction.returning().isEmpty()
+                    ? queries.startInto(RowChanges.of(table), request.text(), plan, write.view(), write.caller())
+                    : queries.start(request.text(), () -> plan, write.view(), write.caller());
+            try (Rows rows = execution.rows()) {
+                for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
+                    out.accept(returned.takeFrom(batch));
                 }
+                RunningQuery query = rows.running().orElseThrow().query();
+                changes.add(query.changes());
+                return new WriteTarget.Stored(query.written(), query.writtenChecksum());
             }
-            RunningQuery query = rows.running().orElseThrow().query();
-            changes.add(query.changes());
-            if (!query.written().isEmpty()) {
-                view.changes().append(table, query.written(), query.writtenChecksum());
-                if (addsKeys) {
-                    write.keys().noteManyRows(table);
-                }
-            }
+        };
+        if (correction.addsRows()) {
+            target.addVersions(
+                    out -> source.apply(changed -> out.accept(changes.split(changed, table))),
+                    addsKeys(correction, table));
+        } else {
+            var _ = source.apply(changed -> changes.delete(changed, 0));
         }
         return changes.totals();
     }

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.IdentityColumn;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -16,7 +15,6 @@ import dev.tideline.server.copy.BatchFrames;
 import dev.tideline.server.copy.ColumnMapping;
 import dev.tideline.server.copy.CopyMemory;
 import dev.tideline.server.copy.PacedRecords;
-import dev.tideline.server.keys.TableChecks;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Repeats;
 import dev.tideline.server.session.Request;
@@ -45,8 +43,7 @@ final class RowWrites {
      * @param repeats a row for each of the first of its {@link Repeats}
      */
     private record BoundInsert(
-            TableSnapshot target,
-            TableChecks checks,
+            WriteTarget target,
             Plan plan,
             Optional<Batch> rows,
             Optional<ConflictAction> onConflict,
@@ -66,47 +63,16 @@ final class RowWrites {
     }
 
     long insert(Statement.Insert insert, Request request, WriteStatement write) throws IOException {
-        Supplier<BoundInsert> binding = () -> {
-            TableSnapshot target = write.view().names().content(insert.table(), Privilege.INSERT);
-            Planner.Context context = write.view().context(request);
-            Optional<UpsertBinder.Upsert> upsert = insert.onConflict().map(_ -> planner.planUpsert(insert, context));
-            Plan plan = upsert.map(UpsertBinder.Upsert::rows).orElseGet(() -> planner.plan(insert, context));
-            ConstantErrors.raise(insert.source(), context);
-            CatalogState state = write.view().state();
-            insert.onConflict()
-                    .ifPresent(
-                            clause -> Identities.checkAssignments(clause.assignments(), false, target.table(), state));
-            Optional<IdentityColumn> declared = Identities.of(target.table(), state);
-            long open = declared.isEmpty() ? 0 : Identities.leftOpenBy(insert, plan, target.table(), declared.get());
-            Optional<IdentityColumn> identity = declared.filter(_ -> open > 0);
-            identity.ifPresent(column -> write.view().names().requireUntested(target.table(), column.column()));
-            if (identity.isPresent() && insert.returnsRows() && upsert.isEmpty()) {
-                // Its RETURNING must wait for the values.
-                upsert = Optional.of(planner.planUpsert(insert, context));
-                plan = upsert.get().rows();
-            }
-            Optional<Batch> listed = ListedRows.of(plan);
-            Optional<ConflictAction> action = upsert.map(UpsertBinder.Upsert::action);
-            boolean tellsOfRows = insert.returnsRows()
-                    || action.filter(ConflictAction::tellsOfRows).isPresent();
-            Iterable<List<Planner.Parameter>> repeats =
-                    write.caller().client().repeats().values();
-            return new BoundInsert(
-                    target,
-                    checksOf(target, request, write),
-                    plan,
-                    listed,
-                    action,
-                    identity.map(column -> write.identities().filling(target.table(), column, open, write.view())),
-                    listed.isPresent() && !tellsOfRows && repeats.iterator().hasNext()
-                            ? planner.rowsOfRepeats(insert, context, repeats)
-                            : Optional.empty());
-        };
-
-        BoundInsert first = (insert.source().tree() instanceof QueryNode.ValuesList && !insert.returnsRows()
+        boolean isListed = insert.source().tree() instanceof QueryNode.ValuesList;
+        Supplier<BoundInsert> binding =
+                () -> bind(insert, open(insert.table(), !isListed, request, write), request, write);
+        BoundInsert first = (isListed && !insert.returnsRows()
                         ? write.view()
-                                .tryWithLocalCopy(() -> Optional.of(binding.get())
-                                        .filter(quick -> quick.rows().isPresent()))
+                                .tryWithLocalCopy(() -> write.inTheWay(insert.table(), Privilege.INSERT, false)
+                                                .isPresent()
+                                        ? Optional.empty()
+                                        : Optional.of(binding.get())
+                                                .filter(quick -> quick.rows().isPresent()))
                         : Optional.<BoundInsert>empty())
                 .orElseGet(binding);
         BoundInsert bound = first;
@@ -117,9 +83,55 @@ final class RowWrites {
             write.view().renew();
             bound = binding.get();
         }
+        write.noteSource(bound.plan());
         long added = add(insert, bound, request, write);
         addRepeats(bound, write);
         return added;
+    }
+
+    private WriteTarget open(String table, boolean mayRead, Request request, WriteStatement write) {
+        return WriteTarget.open(table, Privilege.INSERT, mayRead, new TableProbes(planner, queries), request, write);
+    }
+
+    private BoundInsert bind(Statement.Insert insert, WriteTarget target, Request request, WriteStatement write) {
+        Planner.Context context = write.view().context(request);
+        Table table = target.table();
+        Optional<IdentityColumn> declared = target.identity();
+        long open = declared.isEmpty()
+                ? 0
+                : Identities.leftOpenBy(
+                        insert,
+                        () -> planner.planUpsert(insert.onlyRows(), context).givenColumns(),
+                        table,
+                        declared.get());
+        Optional<IdentityColumn> identity = declared.filter(_ -> open > 0);
+        // The gateway settles conflicts and draws identities, in the rows' order, and only then works out a RETURNING.
+        Optional<UpsertBinder.Upsert> settled = insert.onConflict().isPresent() || identity.isPresent()
+                ? Optional.of(planner.planUpsert(insert, context))
+                : Optional.empty();
+        Optional<UpsertBinder.Upsert> upsert =
+                settled.filter(_ -> insert.onConflict().isPresent() || insert.returnsRows());
+        Plan plan = settled.map(UpsertBinder.Upsert::rows).orElseGet(() -> planner.plan(insert, context));
+        ConstantErrors.raise(insert.source(), context);
+        insert.onConflict()
+                .ifPresent(clause -> Identities.checkAssignments(
+                        clause.assignments(), false, table, write.view().state()));
+        identity.ifPresent(column -> write.view().names().requireUntested(table, column.column()));
+        Optional<Batch> listed = ListedRows.of(plan);
+        Optional<ConflictAction> action = upsert.map(UpsertBinder.Upsert::action);
+        boolean tellsOfRows = insert.returnsRows()
+                || action.filter(ConflictAction::tellsOfRows).isPresent();
+        Iterable<List<Planner.Parameter>> repeats =
+                write.caller().client().repeats().values();
+        return new BoundInsert(
+                target,
+                plan,
+                listed,
+                action,
+                identity.map(column -> target.numbering(column, open)),
+                listed.isPresent() && !tellsOfRows && repeats.iterator().hasNext()
+                        ? planner.rowsOfRepeats(insert, context, repeats)
+                        : Optional.empty());
     }
 
     private long add(Statement.Insert insert, BoundInsert bound, Request request, WriteStatement write)
@@ -131,17 +143,17 @@ final class RowWrites {
             return addAndReturn(bound, request, write);
         }
         return bound.rows().isEmpty() && bound.numbering().isEmpty()
-                ? addResult(bound.target(), bound.checks(), request, bound.plan(), write)
-                : write.addRows(bound.target(), bound.checks(), throughGateway(bound, request, write));
+                ? addResult(bound.target(), request, bound.plan(), write)
+                : bound.target().addRows(throughGateway(bound, request, write));
     }
 
     private static void addRepeats(BoundInsert bound, WriteStatement write) {
         Batch rows = bound.repeats()
                 .map(bound.numbering().orElse(UnaryOperator.identity()))
-                .flatMap(bound.checks()::admittedStart)
+                .flatMap(bound.target().checks()::admittedStart)
                 .orElse(null);
         if (rows != null) {
-            write.addRepeats(bound.target(), bound.checks(), bound.onConflict().orElse(ConflictAction.FAIL), rows);
+            bound.target().addRepeats(bound.onConflict().orElse(ConflictAction.FAIL), rows);
             write.caller().client().repeats().take(rows.size());
         }
     }
@@ -149,17 +161,16 @@ final class RowWrites {
     private long upsert(BoundInsert bound, ConflictAction action, Request request, WriteStatement write)
             throws IOException {
         if (action.returned().isEmpty()) {
-            return write.addRows(
-                    bound.target(), bound.checks(), action, throughGateway(bound, request, write), _ -> {});
+            return bound.target().addRows(action, throughGateway(bound, request, write), _ -> {});
         }
-        try (ReturnedRows returned = new ReturnedRows(action.returned(), memory)) {
-            long count = write.addRows(
-                    bound.target(), bound.checks(), action, throughGateway(bound, request, write), returned::takeFrom);
+        try (ReturnedRows returned =
+                new ReturnedRows(action.returned(), memory, write.caller().client())) {
+            long count = bound.target().addRows(action, throughGateway(bound, request, write), returned::takeFrom);
             return handOver(returned, count, write);
         }
     }
 
-    private WriteStatement.Source throughGateway(BoundInsert bound, Request request, WriteStatement write) {
+    private WriteTarget.Source throughGateway(BoundInsert bound, Request request, WriteStatement write) {
         return sink -> {
             Consumer<Batch> out = bound.numbering()
                     .<Consumer<Batch>>map(fill -> rows -> sink.accept(fill.apply(rows)))
@@ -172,7 +183,7 @@ final class RowWrites {
                     }
                 }
             });
-            return WriteStatement.Stored.NONE;
+            return WriteTarget.Stored.NONE;
         };
     }
 
@@ -185,25 +196,20 @@ final class RowWrites {
         return count;
     }
 
-    private TableChecks checksOf(TableSnapshot target, Request request, WriteStatement write) {
-        return new ConstraintChanges(planner, new TableProbes(planner, queries), request, write)
-                .checksOf(target.table());
-    }
-
     private long addAndReturn(BoundInsert bound, Request request, WriteStatement write) throws IOException {
         List<Column> columns = bound.plan().columns();
         int width = bound.target().table().columns().size();
-        try (ReturnedRows returned = new ReturnedRows(columns.subList(width, columns.size()), memory)) {
-            WriteStatement.Source rows = throughGateway(bound, request, write);
-            long added = write.addRows(
-                    bound.target(), bound.checks(), out -> rows.writeTo(batch -> out.accept(returned.takeFrom(batch))));
+        try (ReturnedRows returned = new ReturnedRows(
+                columns.subList(width, columns.size()), memory, write.caller().client())) {
+            WriteTarget.Source rows = throughGateway(bound, request, write);
+            long added = bound.target().addRows(out -> rows.writeTo(batch -> out.accept(returned.takeFrom(batch))));
             return handOver(returned, added, write);
         }
     }
 
     long copyText(Statement.CopyFrom copy, Request request, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
-        TableSnapshot target = write.view().names().content(copy.table(), Privilege.INSERT);
+        WriteTarget target = open(copy.table(), false, request, write);
         Table table = target.table();
         List<Integer> given = ColumnLists.ordinals(copy.columns(), table);
         UnaryOperator<Batch> complete = completing(copy.table(), given, request, write);
@@ -219,7 +225,7 @@ final class RowWrites {
                         new Namespace.Default(text, write.caller().settings().timeZone()),
                         table,
                         write.view().context(request)));
-        return write.addRows(target, checksOf(target, request, write), all -> {
+        return target.addRows(all -> {
             Consumer<Batch> out = condition
                     .<Consumer<Batch>>map(wanted -> new CopyFilter(wanted, table, all))
                     .orElse(all);
@@ -235,26 +241,25 @@ final class RowWrites {
                                 rows -> out.accept(complete.apply(rows)))
                         .readAll();
             }
-            return WriteStatement.Stored.NONE;
+            return WriteTarget.Stored.NONE;
         });
     }
 
     long copyBatches(String name, Request request, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
-        TableSnapshot target = write.view().names().content(name, Privilege.INSERT);
+        WriteTarget target = open(name, false, request, write);
         List<Column> columns = target.table().visibleColumns();
         UnaryOperator<Batch> complete = completing(name, target.table().visibleOrdinals(), request, write);
-        UnaryOperator<Batch> number = Identities.of(target.table(), write.view().state())
-                .map(identity ->
-                        write.identities().filling(target.table(), identity, Identities.ANY_NUMBER, write.view()))
+        UnaryOperator<Batch> number = target.identity()
+                .map(identity -> target.numbering(identity, Identities.ANY_NUMBER))
                 .orElse(UnaryOperator.identity());
-        return write.addRows(target, checksOf(target, request, write), out -> {
+        return target.addRows(out -> {
             BatchFrames.read(
                     data(columns.size(), true, write),
                     columns,
                     grantFor(write.caller()),
                     rows -> out.accept(number.apply(complete.apply(rows))));
-            return WriteStatement.Stored.NONE;
+            return WriteTarget.Stored.NONE;
         });
     }
 
@@ -274,21 +279,20 @@ final class RowWrites {
 
     /** For a table that the statement has just made. */
     long addResult(TableSnapshot target, Request request, Plan plan, WriteStatement write) throws IOException {
-        return addResult(target, new TableChecks(target.table(), List.of()), request, plan, write);
+        return addResult(WriteTarget.ofNew(target, write), request, plan, write);
     }
 
-    private long addResult(
-            TableSnapshot target, TableChecks checks, Request request, Plan unchecked, WriteStatement write)
+    private long addResult(WriteTarget target, Request request, Plan unchecked, WriteStatement write)
             throws IOException {
-        Plan plan = checks.guarding(unchecked, Expression.TRUE);
-        return write.addRows(target, checks, out -> {
+        Plan plan = target.checks().guarding(unchecked, Expression.TRUE);
+        return target.addRows(out -> {
             try (Rows rows = queries.startInto(target.table(), request.text(), plan, write.view(), write.caller())
                     .rows()) {
                 for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
                     out.accept(batch);
                 }
                 RunningQuery query = rows.running().orElseThrow().query();
-                return new WriteStatement.Stored(query.written(), query.writtenChecksum());
+                return new WriteTarget.Stored(query.written(), query.writtenChecksum());
             }
         });
     }

@@ -17,8 +17,10 @@ import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.table.TableStatistics;
 import dev.tideline.lake.Lake;
 import dev.tideline.server.access.Account;
@@ -58,6 +60,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Interruption interruption;
     private final StatementTrace.Entry trace;
     private StatementNames names;
+    private StatementNames unrecorded;
     private final PastTables past;
     private final Rights rights;
     private final WriteSet changes;
@@ -163,6 +166,7 @@ final class StatementSnapshot implements AutoCloseable {
 
     /** From here on, the commit checks again each name that the statement looks up, and each privilege that it requires. */
     void recordLookups() {
+        unrecorded = names;
         names = new StatementNames(
                 names.viewer().heardBy(new LookupListener(this::record, changes::expect)), past, trace::addTable);
     }
@@ -171,6 +175,16 @@ final class StatementSnapshot implements AutoCloseable {
         if (lookups.add(lookup)) {
             Premise.SameMeaning.of(lookup, state(), mayBeOld).ifPresent(changes::expect);
         }
+    }
+
+    /** The committed table that a name means, if the user may do that to it. The commit will not check this lookup. */
+    Optional<Table> peek(String name, Privilege needed) {
+        return committed()
+                .table((unrecorded == null ? names : unrecorded)
+                        .content(name, needed)
+                        .table()
+                        .id())
+                .map(TableSnapshot::table);
     }
 
     boolean mayBeOld() {

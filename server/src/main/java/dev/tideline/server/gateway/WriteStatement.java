@@ -6,27 +6,20 @@ import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.TransactionStep;
-import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.RowChecksum;
-import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.server.keys.KeyedInsert;
+import dev.tideline.plan.Plan;
 import dev.tideline.server.keys.KeyedWrites;
-import dev.tideline.server.keys.ProposedRows;
-import dev.tideline.server.keys.TableChecks;
 import dev.tideline.server.locks.SessionLocks;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Transaction;
-import dev.tideline.sql.bind.ConflictAction;
-import dev.tideline.storage.Write;
 import dev.tideline.storage.WriteSet;
-import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
  * How one statement's changes reach its transaction. A statement that is the whole transaction is committed at once,
@@ -43,27 +36,33 @@ record WriteStatement(
         BooleanSupplier alone,
         Caller caller,
         Rights rights) {
-    interface Source {
-        /** Returns any rows that workers have stored instead. */
-        Stored writeTo(Consumer<Batch> out) throws IOException;
-    }
-
-    record Stored(List<Segment> segments, RowChecksum checksum) {
-        static final Stored NONE = new Stored(List.of(), RowChecksum.EMPTY);
-    }
-
-    /** Waits while another session has the table locked, so that the statement's snapshot has what that one wrote. */
-    void awaitUnlocked(String table) {
-        SessionLocks locks = caller.settings().locks();
+    /**
+     * Waits while another session has the table locked, so that the statement's snapshot has what that one wrote. Call before
+     * anything is bound.
+     *
+     * @param mayRead false if the statement only lists its rows
+     */
+    void awaitUnlocked(String table, Privilege needed, boolean mayRead) {
         long startNanos = System.nanoTime();
-        while (!view.mayBeOld()
-                && !view.committed().locks().isEmpty()
-                && view.names()
-                        .relation(table, true)
-                        .filter(found -> locks.isStoppedIn(view.committed(), found.id()))
-                        .isPresent()) {
+        while (inTheWay(table, needed, mayRead).orElse(null) instanceof Table locked) {
             view.renew();
-            locks.awaitRelease(startNanos);
+            caller.settings().locks().awaitTable(locked.id(), startNanos);
+        }
+    }
+
+    /** Empty if the statement may write to it now, in this snapshot. */
+    Optional<Table> inTheWay(String name, Privilege needed, boolean mayRead) {
+        SessionLocks locks = caller.settings().locks();
+        return view.peek(name, needed)
+                .filter(table -> !RelationName.of(table.name()).isTemporary()
+                        && !locks.tryToWrite(
+                                table, Optional.of(view.committed()).filter(_ -> !view.mayBeOld()), mayRead));
+    }
+
+    /** Call for each plan whose rows are written. */
+    void noteSource(Plan plan) {
+        if (!Queries.tablesOf(plan).isEmpty()) {
+            caller.settings().locks().noteReadingWrite();
         }
     }
 
@@ -129,68 +128,7 @@ record WriteStatement(
 
     /** For a statement that is the whole transaction. */
     void submit(Command command) {
-        caller.interruption().check();
-        Command audited = caller.trace()
-                .current()
-                .note()
-                .<Command>map(event -> new Command.Audited(event, command))
-                .orElse(command);
-        catalog.submit(new Command.OnBehalf(rights, audited)).orThrow();
-        caller.trace().current().markNoted();
-        caller.untoldCommit().markSaved();
-    }
-
-    /** Returns how many rows were added: none, if it is the whole transaction and proves to be a repeat. */
-    long addRows(TableSnapshot table, TableChecks checks, Source rows) throws IOException {
-        if (!table.table().keys().isEmpty()) {
-            return addRows(table, checks, ConflictAction.FAIL, rows, _ -> {});
-        }
-        Write write = view.changes().write(table);
-        long before = write.rows();
-        long added = append(table.table(), rows.writeTo(checks.before(write))) + write.rows() - before;
-        return end(table.table()) ? 0 : added;
-    }
-
-    /** Likewise, counting the rows that were updated instead. */
-    long addRows(TableSnapshot table, TableChecks checks, ConflictAction action, Source rows, Consumer<Batch> returned)
-            throws IOException {
-        view.changes().write(table);
-        KeyedInsert insert =
-                new KeyedInsert(keys, checks, action, () -> view.changes().write(table), returned);
-        long stored = append(table.table(), rows.writeTo(insert::add));
-        insert.finish(alone, caller.client());
-        return end(table.table()) ? 0 : stored + insert.tell();
-    }
-
-    /** Rows that have been admitted, each of which is a later statement of the same block. Their action tells nothing of rows. */
-    void addRepeats(TableSnapshot table, TableChecks checks, ConflictAction action, Batch rows) {
-        Write write = view.changes().write(table);
-        if (table.table().keys().isEmpty()) {
-            write.add(rows);
-        } else {
-            keys.propose(ProposedRows.ofRepeats(rows, action, checks)).tell();
-        }
-        end(table.table());
-    }
-
-    /** For a transaction that commits next, and tells nobody what became of its rows. So their keys are looked up only then. */
-    void addRowsUncounted(TableSnapshot table, TableChecks checks, ConflictAction action, Batch admitted) {
-        Write write = view.changes().write(table);
-        if (table.table().keys().isEmpty()) {
-            write.add(admitted);
-        } else {
-            keys.propose(new ProposedRows(admitted, action, checks, List.of(), false));
-        }
-        caller.noteWrite(view.changes(), table.table());
-    }
-
-    private long append(Table table, Stored stored) {
-        if (!stored.segments().isEmpty()) {
-            view.changes().append(table, stored.segments(), stored.checksum());
-            keys.noteManyRows(table);
-        }
-        caller.noteWrite(view.changes(), table);
-        return stored.checksum().rows();
+        caller.submit(command, rights, catalog);
     }
 
     /** Commits, if the statement is the whole transaction. Returns whether it then proved to be a repeat. */

@@ -121,6 +121,7 @@ final class Writes {
                 }
                 snapshots.changes().close();
                 keys.close();
+                caller.settings().locks().forgetWrites();
                 if (conflicted && attempt >= 2 && System.nanoTime() - startNanos > LOSING_NANOS) {
                     lockTablesOf(request.statement(), snapshots, caller, rights);
                 }

@@ -5,68 +5,83 @@ import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 
 /**
  * Commits to a table with keys take turns. So the small transactions that reach this gateway while one of its commits is under way
- * go together in the next, with one lookup, one file and one entry. Thread-safe.
+ * go together in the next, with one lookup, one file and one entry. Two that have a key in common never do, since a subscription
+ * must see the rows of each. Thread-safe.
  */
 public final class InsertGroups {
     private static final int MOST_MEMBERS = 256;
     private static final long POLL_MILLIS = 50;
 
-    /** After so long a group goes without waiting for the one before, which may be held up by a key or a lock. */
+    /** A group waits for the one before, until that has been at its commit for so long. */
     private static final long PATIENCE_NANOS = 500_000_000;
 
     /** A transaction that has only these rows to save. */
     record Member(CommitMember commit, WaitingInserts rows) {}
 
+    /** Is run by a group's first member, on its thread. It saves all or none, and if it throws a client's error, none. */
+    interface Saving {
+        /** @param mayCommit must be asked just before each commit. False if a member has been cancelled. */
+        Optional<Outcome> save(List<Member> members, BooleanSupplier mayCommit);
+    }
+
     private static final class Group {
         final List<Member> members = new ArrayList<>();
+        final Set<Long> keys = new HashSet<>();
         final CompletableFuture<Optional<Outcome>> outcome = new CompletableFuture<>();
         boolean isOpen = true;
+        boolean isSealed;
+        boolean isSpoilt;
+        long closedNanos;
         long rows;
         long bytes;
     }
 
-    /** By table, the latest that has not ended. */
-    private final Map<Long, Group> latest = new HashMap<>();
+    /** By table, those that have not ended, oldest first. */
+    private final Map<Long, List<Group>> groups = new HashMap<>();
 
-    /**
-     * Empty if nothing is saved.
-     *
-     * @param saving is run by the group's first member, on its thread. It saves all or none, and if it throws a client's error, none.
-     */
-    Optional<Outcome> commit(Member member, Function<List<Member>, Optional<Outcome>> saving) {
-        Table table = member.rows().table();
-        Group before;
+    /** Empty if nothing is saved. */
+    Optional<Outcome> commit(Member member, Saving saving) {
+        long table = member.rows().table().id();
+        List<Long> keys = Arrays.stream(member.rows().hashes()).boxed().toList();
+        Optional<Group> before;
+        Optional<Group> joined;
         Group group;
         synchronized (this) {
-            before = latest.get(table.id());
-            group = before != null && fits(member, before) ? before : new Group();
+            List<Group> all = groups.computeIfAbsent(table, _ -> new ArrayList<>());
+            before = all.reversed().stream().findFirst();
+            joined = all.stream().filter(open -> fits(member, keys, open)).findFirst();
+            group = joined.orElseGet(Group::new);
             group.members.add(member);
+            group.keys.addAll(keys);
             group.rows += member.rows().rows();
             group.bytes += member.rows().bytes();
-            latest.put(table.id(), group);
+            if (joined.isEmpty()) {
+                all.add(group);
+            }
         }
-        if (group.equals(before)) {
+        if (joined.isPresent()) {
             return follow(member, group);
         }
         Optional<Outcome> outcome = Optional.empty();
         try {
-            for (long start = System.nanoTime();
-                    before != null && !hasEnded(before) && System.nanoTime() - start < PATIENCE_NANOS; ) {
+            while (before.isPresent() && !hasEnded(before.get()) && !isOverdue(before.get())) {
                 Cancellation.checkBeforeWaiting();
             }
-            outcome = saving.apply(close(group));
+            outcome = saving.save(close(group), () -> seal(group));
             return outcome;
         } catch (RuntimeException | Error failure) {
             // Only a client's error is sure to have come before the commit.
@@ -76,38 +91,57 @@ public final class InsertGroups {
             }
             throw failure;
         } finally {
-            close(group);
             synchronized (this) {
-                latest.remove(table.id(), group);
+                group.isOpen = false;
+                groups.computeIfPresent(table, (_, all) -> all.remove(group) && all.isEmpty() ? null : all);
             }
             group.outcome.complete(outcome);
         }
     }
 
-    /** It can be cancelled only until its rows have been taken. */
     private Optional<Outcome> follow(Member member, Group group) {
         while (!hasEnded(group)) {
-            synchronized (this) {
-                if (group.isOpen) {
-                    group.members.remove(member);
-                    Cancellation.checkBeforeWaiting();
-                    group.members.add(member);
+            try {
+                Cancellation.checkBeforeWaiting();
+            } catch (SqlException cancelled) {
+                if (leave(member, group)) {
+                    throw cancelled;
                 }
             }
         }
         return group.outcome.join();
     }
 
+    /** False if its rows may be on their way to the catalog. */
+    private synchronized boolean leave(Member member, Group group) {
+        if (!group.isSealed) {
+            group.members.remove(member);
+            group.isSpoilt |= !group.isOpen;
+        }
+        return !group.isSealed;
+    }
+
     private synchronized List<Member> close(Group group) {
         group.isOpen = false;
+        group.closedNanos = System.nanoTime();
         return List.copyOf(group.members);
     }
 
-    private static boolean fits(Member member, Group group) {
+    private synchronized boolean seal(Group group) {
+        group.isSealed = !group.isSpoilt;
+        return group.isSealed;
+    }
+
+    private synchronized boolean isOverdue(Group group) {
+        return !group.isOpen && System.nanoTime() - group.closedNanos >= PATIENCE_NANOS;
+    }
+
+    private static boolean fits(Member member, List<Long> keys, Group group) {
         return group.isOpen
                 && group.members.size() < MOST_MEMBERS
                 && group.rows + member.rows().rows() <= WaitingInserts.MOST_ROWS
                 && group.bytes + member.rows().bytes() <= WaitingInserts.MOST_BYTES
+                && keys.stream().noneMatch(group.keys::contains)
                 && group.members.getFirst().rows().table().equals(member.rows().table());
     }
 

@@ -11,6 +11,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChecks;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
@@ -18,17 +19,21 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.WriteSet;
 import dev.tideline.storage.keys.KeyLocks;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.Objects;
 
 /**
  * What a transaction writes to tables with keys. Small inserts and upserts wait in memory, and are resolved at the commit, in the
@@ -49,6 +54,9 @@ public final class KeyedWrites implements AutoCloseable {
 
     /** By table, in the order in which their turns are taken. Every table that it adds rows to is here. */
     private final Map<Long, WrittenKeys> written = new TreeMap<>();
+
+    /** Each of those tables, as it was last seen. */
+    private final Map<Long, Table> shapes = new TreeMap<>();
 
     private final Map<Long, WaitingInserts> waiting = new TreeMap<>();
     private boolean holdsKeys;
@@ -78,6 +86,7 @@ public final class KeyedWrites implements AutoCloseable {
     /** For rows that have gone straight to the transaction's changes. */
     public void noteRows(Table table, Batch rows) {
         if (!table.keys().isEmpty()) {
+            requireNoneWaiting(table);
             Batch stored = RowChecks.admit(table, rows);
             keysOf(table)
                     .addUnchecked(
@@ -92,7 +101,15 @@ public final class KeyedWrites implements AutoCloseable {
     /** Likewise, if they are many, or workers have stored them. */
     public void noteManyRows(Table table) {
         if (!table.keys().isEmpty()) {
+            requireNoneWaiting(table);
             keysOf(table).addUnknown();
+        }
+    }
+
+    /** Waiting rows would come after these, and their lookups would not have found them. */
+    private void requireNoneWaiting(Table table) {
+        if (waiting.containsKey(table.id())) {
+            throw new IllegalStateException("Rows for " + table.name() + " have overtaken those that wait");
         }
     }
 
@@ -200,7 +217,7 @@ public final class KeyedWrites implements AutoCloseable {
                 return outcome;
             }
             locks.close();
-            caller.settings().locks().awaitRelease(startNanos);
+            caller.settings().locks().awaitRelease(changes.tablesWritten(), startNanos);
         }
     }
 
@@ -210,6 +227,7 @@ public final class KeyedWrites implements AutoCloseable {
         locks.close();
         waiting.clear();
         written.clear();
+        shapes.clear();
         holdsKeys = false;
     }
 
@@ -221,7 +239,6 @@ public final class KeyedWrites implements AutoCloseable {
     }
 
     private Outcome submit() {
-        caller.settings().locks().claimFor(changes);
         return caller.tryCommit(changes);
     }
 
@@ -237,6 +254,7 @@ public final class KeyedWrites implements AutoCloseable {
             return Optional.empty();
         }
         WaitingInserts own = waiting.values().iterator().next();
+        caller.settings().locks().claimFor(changes);
         return changes.asMember()
                 .flatMap(member -> groups.commit(new InsertGroups.Member(member, own), this::commitFor))
                 .map(outcome -> {
@@ -246,8 +264,7 @@ public final class KeyedWrites implements AutoCloseable {
     }
 
     /** Saves the rows of several transactions, this one's first, or else none. */
-    private Optional<Outcome> commitFor(List<InsertGroups.Member> group) {
-
+    private Optional<Outcome> commitFor(List<InsertGroups.Member> group, BooleanSupplier mayCommit) {
         WaitingInserts own = group.getFirst().rows();
         WaitingInserts all = new WaitingInserts(own.table());
         group.forEach(member -> all.addAll(member.rows()));
@@ -255,7 +272,14 @@ public final class KeyedWrites implements AutoCloseable {
         waiting.put(own.table().id(), all);
         changes.commitWith(group.stream().map(InsertGroups.Member::commit).toList());
         try {
-            Optional<Outcome> outcome = tryCommit(true).filter(answer -> !(answer instanceof Outcome.Refused));
+            // If one member must wait for a key, each goes alone, so that the others need not.
+            Optional<Outcome> outcome = locks.tryToTake(own.table().id(), all.hashes())
+                    ? tryInTurn(
+                                    true,
+                                    added -> (group.size() == 1 || !all.mayHideRowsOfOtherKeys(added))
+                                            && mayCommit.getAsBoolean())
+                            .filter(answer -> !(answer instanceof Outcome.Refused))
+                    : Optional.empty();
             if (outcome.isPresent()) {
                 return outcome;
             }
@@ -278,7 +302,7 @@ public final class KeyedWrites implements AutoCloseable {
         }
         WriteSet.Mark mark = changes.markBeforeCommit();
         List<Long> large = written.entrySet().stream()
-                .filter(table -> table.getValue().areMany())
+                .filter(table -> table.getValue().areMany() && !Objects.requireNonNull(shapes.get(table.getKey())).keys().isEmpty())
                 .map(Map.Entry::getKey)
                 .toList();
         if (!large.isEmpty()) {
@@ -319,13 +343,22 @@ public final class KeyedWrites implements AutoCloseable {
             WaitingInserts rows = waiting.get(table);
             locks.take(table, rows == null ? NO_KEYS : rows.hashes(), true);
         }
+        return tryInTurn(mayRetry, _ -> true);
+    }
+
+    /** @param mayCommit is told how many rows the waiting ones have come to */
+    private Optional<Outcome> tryInTurn(boolean mayRetry, LongPredicate mayCommit) {
         changes.prepareToDelete();
         try (KeyedSnapshot.Whole snapshot = snapshots.take(true, caller)) {
+            AtomicLong added = new AtomicLong();
             reportingDuplicates(snapshot, () -> {
                 checkWritten(snapshot, WrittenKeys::checkAll);
-                waiting.values().forEach(rows -> write(rows, snapshot, false));
+                waiting.values().forEach(rows -> added.addAndGet(write(rows, snapshot, false)));
             });
-            for (long table : isRepeat(snapshot) ? Set.<Long>of() : written.keySet()) {
+            if (!mayCommit.test(added.get())) {
+                return Optional.empty();
+            }
+            for (long table : toCheck(snapshot)) {
                 Optional<TableSnapshot> content = snapshot.committed().table(table);
                 changes.expect(new Premise.KeysChecked(
                         content.map(found -> found.table().name()).orElse(""),
@@ -355,7 +388,7 @@ public final class KeyedWrites implements AutoCloseable {
     private void check(KeyedSnapshot.Whole snapshot) {
         checkWritten(snapshot, WrittenKeys::checkLatest);
         for (WaitingInserts rows : waiting.values()) {
-            if (isRepeat(snapshot)) {
+            if (isRepeat(rows.table(), snapshot)) {
                 rows.takeAsProposed();
             } else if (!rows.isResolved()) {
                 rows.resolveLatest(tableOf(rows, snapshot));
@@ -364,19 +397,30 @@ public final class KeyedWrites implements AutoCloseable {
     }
 
     private void checkWritten(KeyedSnapshot.Whole snapshot, BiConsumer<WrittenKeys, KeyedSnapshot> check) {
-        if (!isRepeat(snapshot)) {
-            written.forEach((table, keys) -> snapshot.table(table).ifPresent(content -> check.accept(keys, content)));
+        for (long table : toCheck(snapshot)) {
+            snapshot.table(table).ifPresent(content -> check.accept(keysOf(content.table()), content));
         }
     }
 
-    /** @param isForGood false if the commit follows, which would undo this before it tried again */
-    private void write(WaitingInserts rows, KeyedSnapshot.Whole snapshot, boolean isForGood) {
+    private List<Long> toCheck(KeyedSnapshot.Whole snapshot) {
+        return shapes.values().stream()
+                .filter(table -> !isRepeat(table, snapshot))
+                .map(Table::id)
+                .toList();
+    }
+
+    /**
+     * Returns how many rows it has added.
+     *
+     * @param isForGood false if the commit follows, which would undo this before it tried again
+     */
+    private long write(WaitingInserts rows, KeyedSnapshot.Whole snapshot, boolean isForGood) {
         KeyedSnapshot content = tableOf(rows, snapshot);
         Table table = content.table();
-        if (isRepeat(snapshot)) {
+        if (isRepeat(table, snapshot)) {
             rows.takeAsProposed().forEach(changes.write(content.content())::add);
-            noteManyRows(table);
-            return;
+            keysOf(table).addUnknown();
+            return 0;
         }
         KeyResolution resolution = rows.resolveAll(content);
         if (caller.settings().repeatableRead() && rows.hasUpserts()) {
@@ -397,11 +441,14 @@ public final class KeyedWrites implements AutoCloseable {
         if (isForGood) {
             keysOf(table).addResolved(added, rows.hasUpserts(), content.arrivals());
         }
+        return added.size();
     }
 
     /** Under a load id that is taken, the catalog will save nothing, and says why by the rows alone. */
-    private boolean isRepeat(KeyedSnapshot.Whole snapshot) {
-        return !caller.loadIdOfCommit().isEmpty() && snapshot.committed().isLoadIdTaken(caller.loadIdOfCommit());
+    private boolean isRepeat(Table table, KeyedSnapshot.Whole snapshot) {
+        return !caller.loadIdOfCommit().isEmpty()
+                && !RelationName.of(table.name()).isTemporary()
+                && snapshot.committed().isLoadIdTaken(caller.loadIdOfCommit());
     }
 
     /** Under a load id, 23505 would say that the load is saved. */
@@ -409,6 +456,11 @@ public final class KeyedWrites implements AutoCloseable {
         try {
             work.run();
         } catch (DuplicateKey duplicate) {
+            if (!caller.loadIdOfCommit().isEmpty()) {
+                // The oldest load ids are too dear to look for any sooner.
+                changes.claim(caller.loadIdOfCommit(), caller.login().id())
+                        .ifPresent(snapshot.committed()::requireFreeOfOldest);
+            }
             String message = duplicate.getMessage() + (snapshot.showsRowsOf(duplicate.table) ? duplicate.detail : "");
             throw caller.loadIdOfCommit().isEmpty()
                     ? new SqlException(SqlState.UNIQUE_VIOLATION, message)
@@ -438,6 +490,23 @@ public final class KeyedWrites implements AutoCloseable {
     }
 
     private WrittenKeys keysOf(Table table) {
-        return written.computeIfAbsent(table.id(), _ -> new WrittenKeys(table));
+        WrittenKeys keys = written.computeIfAbsent(table.id(), _ -> new WrittenKeys(table));
+        Table before = shapes.put(table.id(), table);
+        if (before != null && !keyTypes(before).equals(keyTypes(table))) {
+            // It goes by ordinals, which a ROLLBACK TO may have given back.
+            keys.addUnknown();
+        }
+        return keys;
+    }
+
+    private static Map<List<Integer>, List<Type>> keyTypes(Table table) {
+        Map<List<Integer>, List<Type>> types = new HashMap<>();
+        table.keys()
+                .forEach(key -> types.put(
+                        key.columns(),
+                        key.columns().stream()
+                                .map(column -> table.column(column).type())
+                                .toList()));
+        return types;
     }
 }

@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.Expression;
 import dev.tideline.storage.WriteSet;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -91,6 +92,22 @@ public final class WaitingInserts {
                 .anyMatch(entry -> !entry.rows.action().arbiters().isEmpty());
     }
 
+    /**
+     * After {@link #resolveAll}, whether a statement may have replaced the row of one that proposed none of the same keys: by
+     * way of a key that an update has kept or changed.
+     */
+    boolean mayHideRowsOfOtherKeys(long addedRows) {
+        List<Integer> key = table.keys().stream().flatMap(own -> own.columns().stream()).toList();
+        return entries.stream().mapToLong(entry -> entry.result.count()).sum() > addedRows
+                && (table.keys().size() > 1
+                        || entries.stream()
+                                .flatMap(entry -> entry.rows.action().update().stream())
+                                .anyMatch(update -> key.stream()
+                                        .anyMatch(column -> !(update.row().get(column)
+                                                        instanceof Expression.Reference kept
+                                                && kept.column() % update.row().size() == column))));
+    }
+
     /** Of the keys that its unresolved statements are about to tell their client of. */
     long[] hashesToTell() {
         return hashesOf(entries.subList(resolved, entries.size()).stream()
@@ -158,7 +175,7 @@ public final class WaitingInserts {
         basis = new WeakReference<>(snapshot.committed().orElse(null));
     }
 
-    /** The transaction itself does not change the table while rows wait. */
+    /** The transaction itself does not change the table while rows wait: {@link KeyedWrites} sees to that. */
     @SuppressWarnings("ReferenceEquality")
     private boolean restsOn(KeyedSnapshot snapshot) {
         return snapshot.committed().filter(content -> content == basis.get()).isPresent();

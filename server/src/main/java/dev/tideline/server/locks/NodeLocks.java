@@ -1,23 +1,35 @@
 package dev.tideline.server.locks;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogLock;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Cancellation;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Renews the locks of this node's sessions, in one command, for as long as there are any. Thread-safe. */
+/** Renews the locks of this node's sessions in one command, and wakes each waiter when its own turn has come. Thread-safe. */
 public final class NodeLocks {
     private static final Logger LOG = LoggerFactory.getLogger(NodeLocks.class);
     private static final long RENEWAL_NANOS = 1_500_000_000;
+    private static final long NUDGE_NANOS = 1_000_000_000;
+    private static final long POLL_NANOS = 50_000_000;
+    private static final Duration BRIEFLY = Duration.ofSeconds(1);
 
     final Catalog catalog;
+    private final Map<Thread, BooleanSupplier> sleepers = new ConcurrentHashMap<>();
+    private final AtomicBoolean isListening = new AtomicBoolean();
+    private final AtomicLong nudgedNanos = new AtomicLong(System.nanoTime());
+    private volatile SeenLocks seen = new SeenLocks(List.of());
 
     /** By id, whether each is to be renewed just now. */
     private final Map<Long, BooleanSupplier> wanted = new HashMap<>();
@@ -29,7 +41,9 @@ public final class NodeLocks {
     }
 
     synchronized void add(long id, BooleanSupplier isWanted) {
-        wanted.put(id, isWanted);
+        // Most end before they need it.
+        long sinceNanos = System.nanoTime();
+        wanted.put(id, () -> System.nanoTime() - sinceNanos > RENEWAL_NANOS && isWanted.getAsBoolean());
         if (!isRenewing) {
             Thread.ofPlatform().name("locks").daemon().start(this::renew);
             isRenewing = true;
@@ -44,6 +58,69 @@ public final class NodeLocks {
         if (!ids.isEmpty()) {
             Cancellation.withoutStopping(() -> tell(new Command.KeepLocks(List.of(), ids)));
         }
+    }
+
+    /** Likewise for locks that nobody asked for. A ROLLBACK should not wait long for their sake. */
+    void releaseUnasked(List<Long> ids) {
+        synchronized (this) {
+            ids.forEach(wanted::remove);
+        }
+        List<Long> left = ids.stream().filter(id -> seen().has(id)).toList();
+        try {
+            var _ = left.isEmpty()
+                    || Thread.startVirtualThread(() -> release(left)).join(BRIEFLY);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Those of this node's copy of the catalog. */
+    SeenLocks seen() {
+        List<CatalogLock> locks = catalog.local().locks();
+        SeenLocks known = seen;
+        if (!known.areOf(locks)) {
+            known = new SeenLocks(locks);
+            seen = known;
+        }
+        return known;
+    }
+
+    /**
+     * Sleeps until a condition on {@link #seen} holds.
+     *
+     * @param isOver other threads ask it too
+     * @param meanwhile is run now and then, and may end the wait by throwing
+     */
+    void await(BooleanSupplier isOver, Runnable meanwhile) {
+        if (!isListening.getAndSet(true)) {
+            catalog.onChange(this::wake);
+        }
+        sleepers.put(Thread.currentThread(), isOver);
+        try {
+            while (!isOver.getAsBoolean()) {
+                meanwhile.run();
+                catalog.followClosely();
+                LockSupport.parkNanos(POLL_NANOS);
+            }
+        } finally {
+            sleepers.remove(Thread.currentThread());
+        }
+    }
+
+    /** Only commands move the clock by which a dead node's locks lapse. One a second does for all who wait. */
+    void moveClock() {
+        long last = nudgedNanos.get();
+        if (System.nanoTime() - last > NUDGE_NANOS && nudgedNanos.compareAndSet(last, System.nanoTime())) {
+            var _ = catalog.submit(new Command.KeepLocks(List.of(), List.of()));
+        }
+    }
+
+    private void wake() {
+        sleepers.forEach((thread, isOver) -> {
+            if (isOver.getAsBoolean()) {
+                LockSupport.unpark(thread);
+            }
+        });
     }
 
     private void renew() {

@@ -1,6 +1,5 @@
 package dev.tideline.server.locks;
 
-import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogLock;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -9,12 +8,16 @@ import dev.tideline.catalog.state.Premise;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Table;
 import dev.tideline.storage.WriteSet;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
@@ -27,21 +30,35 @@ public final class SessionLocks {
     /** A table's lock is no longer renewed once its session has been idle, or held up by another's, for so long. */
     private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
-    private static final long POLL_NANOS = 5_000_000;
-    private static final long RETRY_NANOS = 1_000_000_000;
+    /** For so long after a write under LOCK TABLE, more are expected. */
+    private static final long LOCKING_MILLIS = Duration.ofHours(1).toMillis();
+
+    private static final long PAUSE_NANOS = 5_000_000;
     private static final int MOST_HELD = 256;
 
     public record Name(CatalogLock.Kind kind, long key, CatalogLock.Mode mode) {}
 
     /** A lock may be taken again and again. Each has its own end, but all share the catalog's entry. */
-    private record Hold(Name name, long id, boolean endsWithTransaction, long number, boolean isUnasked) {}
+    private record Hold(Name name, long id, boolean endsWithTransaction, long number, boolean isUnasked) {
+        /** It only spares the transaction a conflict, so it may be lost. */
+        boolean marksWrite() {
+            return isUnasked && name.mode() == CatalogLock.Mode.WRITE;
+        }
+    }
+
+    /** A table that the transaction has begun to write to. */
+    private record OpenWrite(Premise.NoLockedWrite premise, long number) {}
 
     private final long session = ThreadLocalRandom.current().nextLong();
     private final List<Hold> holds = new ArrayList<>();
+    private final Map<Long, OpenWrite> writes = new HashMap<>();
     private final IntSupplier pid;
     private final Supplier<Duration> timeout;
     private @Nullable NodeLocks node;
+    private long user;
     private long taken;
+    private boolean isInBlock;
+    private boolean writesWhatItRead;
     private volatile boolean isAtWork = true;
     private volatile long workedNanos = System.nanoTime();
 
@@ -52,12 +69,18 @@ public final class SessionLocks {
     }
 
     /** Until then it can take none. */
-    public void attach(NodeLocks ofNode) {
+    public void attach(NodeLocks ofNode, long login) {
+        user = login;
         node = ofNode;
     }
 
     public boolean isEmpty() {
         return holds.isEmpty();
+    }
+
+    /** The transaction has had a BEGIN. */
+    public void noteBlock() {
+        isInBlock = true;
     }
 
     public void noteWork(boolean atWork) {
@@ -67,26 +90,69 @@ public final class SessionLocks {
 
     /** False if it does not wait, and another has the lock. Fails with 40P01, or with 55P03 after lock_timeout. */
     public boolean take(Name name, boolean endsWithTransaction, boolean waits) {
-        if (holds.size() >= MOST_HELD) {
+        if (holds.stream().filter(hold -> !hold.isUnasked()).count() >= MOST_HELD) {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "A session may hold at most " + MOST_HELD + " locks.");
         }
         Optional<Long> id = holds.stream()
-                .filter(hold -> hold.name().equals(name))
+                .filter(hold -> hold.name().equals(name) && !hold.isUnasked())
                 .map(Hold::id)
                 .findFirst();
         id.ifPresent(_ -> requireHeld());
-        id = id.or(() -> ask(name, waits));
+        id = id.or(() -> ask(name, waits, false));
         id.ifPresent(granted -> holds.add(new Hold(name, granted, endsWithTransaction, taken++, false)));
         return id.isPresent();
     }
 
-    /** For a statement that keeps losing to other writers. */
+    /** For a statement that keeps losing to other writers. It goes without, if its user has no more locks to spare. */
     public void lockTable(long table) {
-        Name name = new Name(CatalogLock.Kind.TABLE, table, CatalogLock.Mode.EXCLUSIVE);
-        releaseIf(hold -> hold.name().equals(name) && hold.isUnasked() && !isGranted(hold.id()));
-        if (holds.stream().noneMatch(hold -> hold.name().equals(name))) {
-            holds.add(new Hold(name, ask(name, true).orElseThrow(), true, taken++, true));
+        var _ = takeUnasked(new Name(CatalogLock.Kind.TABLE, table, CatalogLock.Mode.EXCLUSIVE), true);
+    }
+
+    /**
+     * Call before a statement reads anything for a write. False if it must {@link #awaitTable}, and take another snapshot.
+     *
+     * <p>In PostgreSQL a LOCK TABLE waits for every open write. Here that takes an entry in the catalog, so only a block's writes
+     * have one, and only if they read, or the table is in the habit of being locked. The others' commits are refused instead.
+     *
+     * @param snapshot the statement's, or empty if that may be older than the statement
+     */
+    public boolean tryToWrite(Table table, Optional<CatalogState> snapshot, boolean mayRead) {
+        CatalogState state = snapshot.orElseGet(node().catalog::local);
+        long last = state.lastLockedWrite(table.id());
+        if (isStoppedIn(state, table.id())) {
+            return false;
         }
+        if (isInBlock && (mayRead || (last > 0 && state.clockMillis() - last < LOCKING_MILLIS))) {
+            if (!markWrite(table.id(), false) || node().catalog.local().lastLockedWrite(table.id()) > last) {
+                return false;
+            }
+        }
+        writes.computeIfAbsent(
+                table.id(), id -> new OpenWrite(new Premise.NoLockedWrite(table.name(), id, last), taken++));
+        return true;
+    }
+
+    /** A block waits in the table's queue, where a deadlock is found. */
+    public void awaitTable(long table, long sinceNanos) {
+        var _ = !isInBlock || markWrite(table, true);
+        awaitRelease(Set.of(table), sinceNanos);
+    }
+
+    /** Call for a write that has read a table. Until then, a transaction without a BEGIN can count as coming after any lock. */
+    public void noteReadingWrite() {
+        writesWhatItRead = true;
+    }
+
+    /** For a transaction that starts afresh. */
+    public void forgetWrites() {
+        writes.clear();
+        writesWhatItRead = false;
+    }
+
+    /** Its commit is saved, and has released the locks that it took by itself, unless it was a repeat. */
+    public void noteCommit() {
+        forgetWrites();
+        releaseIf(Hold::isUnasked);
     }
 
     /** Gives up one hold that outlasts transactions. False if it has none, or had lost it. */
@@ -104,13 +170,18 @@ public final class SessionLocks {
     }
 
     public void endTransaction() {
+        isInBlock = false;
+        forgetWrites();
         releaseIf(Hold::endsWithTransaction);
     }
 
     /** What releases the locks that the transaction takes from now on. */
     public Runnable savepoint() {
         long first = taken;
-        return () -> releaseIf(hold -> hold.endsWithTransaction() && hold.number() >= first);
+        return () -> {
+            writes.values().removeIf(write -> write.number() >= first);
+            releaseIf(hold -> hold.endsWithTransaction() && hold.number() >= first);
+        };
     }
 
     /** Not counting those that its statements took by themselves, which can take them again. */
@@ -121,7 +192,7 @@ public final class SessionLocks {
     /** Fails if another session has taken one of its locks, which had lapsed. */
     public void requireHeld() {
         for (Hold hold : holds) {
-            if (!isGranted(hold.id())) {
+            if (!hold.marksWrite() && !isGranted(hold.id())) {
                 throw hold.endsWithTransaction()
                         ? WriteSet.conflict("its lock lapsed while its session was idle, or its node out of reach")
                         : new SqlException(
@@ -131,74 +202,125 @@ public final class SessionLocks {
         }
     }
 
-    /** Lets the commit pass its own locks, and has it refused if it has lost one. */
+    /** Lets the commit pass its own locks. Has it refused if it has lost one, or if another's lock should have waited for it. */
     public void claimFor(WriteSet changes) {
-        requireHeld();
-        holds.forEach(hold -> changes.expect(new Premise.HoldsLock(hold.id())));
+        heldIds().forEach(id -> changes.expect(new Premise.HoldsLock(id)));
+        if (isInBlock || writesWhatItRead) {
+            writes.values().forEach(write -> changes.expect(write.premise()));
+        }
     }
 
-    public boolean isStoppedIn(CatalogState state, long table) {
+    /** Likewise for a command that is a whole transaction. */
+    public Command claimFor(Command command) {
+        return holds.isEmpty() ? command : new Command.UnderLocks(heldIds(), command);
+    }
+
+    /** For a write that a lock on one of these tables has stopped since that time. Returns once it is worth trying again. */
+    public void awaitRelease(Set<Long> tables, long sinceNanos) {
+        NodeLocks all = node();
+        boolean wasAtWork = isAtWork;
+        isAtWork = false;
+        workedNanos = sinceNanos;
+        try {
+            checkPatience(sinceNanos);
+            // So that a write which this node sees no reason to stop does not spin.
+            LockSupport.parkNanos(PAUSE_NANOS);
+            all.await(
+                    () -> tables.stream()
+                            .noneMatch(table -> all.seen()
+                                    .stopWrite(
+                                            table, session, all.catalog.local().clockMillis())),
+                    () -> {
+                        checkPatience(sinceNanos);
+                        all.moveClock();
+                    });
+        } finally {
+            isAtWork = wasAtWork;
+        }
+    }
+
+    private List<Long> heldIds() {
+        requireHeld();
+        return holds.stream()
+                .filter(hold -> !hold.marksWrite() || isGranted(hold.id()))
+                .map(Hold::id)
+                .distinct()
+                .toList();
+    }
+
+    private boolean isStoppedIn(CatalogState state, long table) {
         return state.locks().stream()
                 .anyMatch(lock -> lock.session() != session
                         && lock.stopsWritesTo(table)
                         && lock.untilMillis() >= state.clockMillis());
     }
 
-    /** For a write that a lock has stopped since that time. Returns once it is worth trying again. */
-    public void awaitRelease(long sinceNanos) {
-        Catalog catalog = node().catalog;
-        List<Long> before = grantedIds();
-        boolean wasAtWork = isAtWork;
-        isAtWork = false;
-        workedNanos = sinceNanos;
+    private boolean markWrite(long table, boolean waits) {
+        Name exclusive = new Name(CatalogLock.Kind.TABLE, table, CatalogLock.Mode.EXCLUSIVE);
+        return holds.size() >= MOST_HELD
+                || holds.stream().anyMatch(hold -> hold.name().equals(exclusive))
+                || takeUnasked(new Name(CatalogLock.Kind.TABLE, table, CatalogLock.Mode.WRITE), waits);
+    }
+
+    /** False only if it does not wait, and another is in its way. */
+    private boolean takeUnasked(Name name, boolean waits) {
+        releaseIf(hold -> hold.name().equals(name) && hold.isUnasked() && !isGranted(hold.id()));
+        if (holds.stream().anyMatch(hold -> hold.name().equals(name))) {
+            return true;
+        }
         try {
-            long startNanos = System.nanoTime();
-            while (!before.isEmpty() && grantedIds().containsAll(before)) {
-                pause(sinceNanos);
-                if (System.nanoTime() - startNanos > RETRY_NANOS) {
-                    // Only commands move the clock by which a dead node's locks lapse.
-                    var _ = catalog.submit(new Command.KeepLocks(List.of(), List.of()));
-                    return;
-                }
+            Optional<Long> id = ask(name, waits, true);
+            id.ifPresent(granted -> holds.add(new Hold(name, granted, true, taken++, true)));
+            return id.isPresent();
+        } catch (SqlException failure) {
+            if (failure.state() != SqlState.RESOURCE_LIMIT) {
+                throw failure;
             }
-        } finally {
-            isAtWork = wasAtWork;
+            return true;
         }
     }
 
-    private Optional<Long> ask(Name name, boolean waits) {
+    private Optional<Long> ask(Name name, boolean waits, boolean isUnasked) {
         long startNanos = System.nanoTime();
+        NodeLocks all = node();
         while (true) {
             long id = ThreadLocalRandom.current().nextLong();
-            Outcome outcome = node().catalog
-                    .submit(new Command.TakeLock(
-                            new CatalogLock(
-                                    id, session, pid.getAsInt(), name.kind(), name.key(), name.mode(), false, 0),
-                            waits));
+            CatalogLock wanted = new CatalogLock(
+                    id,
+                    session,
+                    pid.getAsInt(),
+                    name.kind(),
+                    name.key(),
+                    name.mode(),
+                    false,
+                    0,
+                    Optional.of(user),
+                    isUnasked);
+            Outcome outcome = all.catalog.submit(new Command.TakeLock(wanted, waits));
             if (outcome instanceof Outcome.Refused refused) {
                 if (refused.state() == SqlState.LOCK_NOT_AVAILABLE) {
                     return Optional.empty();
                 }
                 outcome.orThrow();
             }
-            node().add(
-                            id,
-                            () -> name.kind() != CatalogLock.Kind.TABLE
-                                    || isAtWork
-                                    || System.nanoTime() - workedNanos < IDLE_NANOS);
+            all.add(
+                    id,
+                    () -> name.kind() != CatalogLock.Kind.TABLE
+                            || isAtWork
+                            || System.nanoTime() - workedNanos < IDLE_NANOS);
             boolean isHeld = false;
             try {
                 if (!(outcome instanceof Outcome.Saved)) {
                     throw new SqlException(
                             SqlState.UNREACHABLE, "The catalog could not be reached for a lock. Nothing was saved.");
                 }
-                node().catalog.read();
-                while (find(id).filter(lock -> !lock.isGranted()).isPresent()) {
-                    pause(startNanos);
+                if (!isUnasked) {
+                    all.catalog.read();
                 }
+                all.await(() -> !all.seen().isWaiting(id), () -> checkPatience(startNanos));
                 isHeld = isGranted(id);
             } finally {
-                node().release(isHeld ? List.of() : List.of(id));
+                all.release(isHeld ? List.of() : List.of(id));
             }
             if (isHeld) {
                 return Optional.of(id);
@@ -206,39 +328,32 @@ public final class SessionLocks {
         }
     }
 
-    private void pause(long sinceNanos) {
+    private void checkPatience(long sinceNanos) {
         Cancellation.checkBeforeWaiting();
         Duration most = timeout.get();
         if (!most.isZero() && System.nanoTime() - sinceNanos > most.toNanos()) {
             throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
         }
-        LockSupport.parkNanos(POLL_NANOS);
     }
 
     private void releaseIf(Predicate<Hold> isOver) {
-        List<Long> ids = holds.stream().filter(isOver).map(Hold::id).distinct().toList();
+        List<Hold> over = holds.stream().filter(isOver).toList();
         if (holds.removeIf(isOver)) {
-            node().release(ids.stream()
+            List<Long> ids = over.stream()
+                    .map(Hold::id)
+                    .distinct()
                     .filter(id -> holds.stream().noneMatch(hold -> hold.id() == id))
-                    .toList());
+                    .toList();
+            if (over.stream().allMatch(Hold::isUnasked)) {
+                node().releaseUnasked(ids);
+            } else {
+                node().release(ids);
+            }
         }
     }
 
-    private List<Long> grantedIds() {
-        return node().catalog.local().locks().stream()
-                .filter(lock -> lock.isGranted() && lock.kind() == CatalogLock.Kind.TABLE && lock.session() != session)
-                .map(CatalogLock::id)
-                .toList();
-    }
-
     private boolean isGranted(long id) {
-        return find(id).filter(CatalogLock::isGranted).isPresent();
-    }
-
-    private Optional<CatalogLock> find(long id) {
-        return node().catalog.local().locks().stream()
-                .filter(lock -> lock.id() == id)
-                .findFirst();
+        return node().seen().isGranted(id);
     }
 
     private NodeLocks node() {

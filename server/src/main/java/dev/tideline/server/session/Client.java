@@ -1,11 +1,13 @@
 package dev.tideline.server.session;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.Recurrence;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -73,6 +75,9 @@ public interface Client {
 
     /** Asks for the data of a COPY FROM. The stream ends only if the client says that it has sent everything. */
     InputStream copyIn(int columns, boolean binary, Interruption interruption);
+
+    /** Call whenever a write with RETURNING has been bound. Fails with 0A000 if the client has been told of other columns. */
+    default void willReturn(List<Column> columns) {}
 
     /** Takes the rows of a RETURNING, which go before the statement's tag. They must be closed. */
     default void returned(Rows rows) {

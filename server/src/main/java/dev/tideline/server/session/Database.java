@@ -1,6 +1,9 @@
 package dev.tideline.server.session;
 
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.table.Table;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.Backends;
@@ -80,15 +83,30 @@ public interface Database {
 
         /** As {@link WriteSet#tryCommit}. */
         public Outcome tryCommit(WriteSet changes) {
+            settings.locks().claimFor(changes);
             Outcome outcome = settings.loadId().commit(changes, login.id(), pace);
             noteOutcome(outcome);
             return outcome;
+        }
+
+        /** Likewise for a command that is a whole transaction. Throws unless it is saved. */
+        public void submit(Command command, Rights rights, Catalog catalog) {
+            interruption.check();
+            Command audited = trace.current()
+                    .note()
+                    .<Command>map(event -> new Command.Audited(event, command))
+                    .orElse(command);
+            catalog.submit(new Command.OnBehalf(rights, settings.locks().claimFor(audited)))
+                    .orThrow();
+            trace.current().markNoted();
+            untoldCommit.markSaved();
         }
 
         /** Call also for a commit that another session has made for this one. */
         public void noteOutcome(Outcome outcome) {
             if (outcome instanceof Outcome.Saved saved) {
                 untoldCommit.markSaved();
+                settings.locks().noteCommit();
                 if (saved.repeat()) {
                     client.notice(
                             "These rows are already saved under this load id, so this transaction changed nothing.");

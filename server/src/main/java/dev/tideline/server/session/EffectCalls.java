@@ -13,6 +13,7 @@ import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.sql.tree.Span;
 import dev.tideline.sql.tree.TypeNode;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -64,6 +65,9 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
         }
     }
 
+    /** @param place its column in {@link #query}, or that of its call's first argument */
+    private record Output(int place, Optional<SelectItem> call) {}
+
     /** Gives the call's value. */
     interface Action {
         @Nullable
@@ -71,6 +75,10 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
     }
 
     private static final String LOCK_KEYS = "int8,int4 int4";
+
+    /** The name of the column with a call's first argument. A star has as many columns as binding finds, and no SQL text has a NUL. */
+    private static final String CALL = "\0call";
+
     private static final int MAX_ROWS = 10_000;
     private static final Map<String, Effect> BY_NAME = Stream.of(Effect.values())
             .collect(Collectors.toMap(effect -> effect.name().toLowerCase(Locale.ROOT), effect -> effect));
@@ -93,20 +101,26 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
 
     /** Takes those of {@link #query}. */
     List<Column> columns(List<Column> given) {
-        List<Column> columns = new ArrayList<>();
-        int at = 0;
-        for (SelectItem item : outputs) {
-            Effect effect = effectOf(item);
-            columns.add(
-                    effect == null
-                            ? given.get(at)
-                            : new Column(
-                                    Objects.requireNonNullElse(item.alias(), ((FunctionCall) item.value()).name()),
-                                    Type.of(effect.result, 0, 0),
-                                    true));
-            at += width(item);
+        return outputsAmong(given).stream()
+                .map(output -> output.call()
+                        .map(item -> new Column(
+                                Objects.requireNonNullElse(item.alias(), ((FunctionCall) item.value()).name()),
+                                Type.of(Objects.requireNonNull(effectOf(item)).result, 0, 0),
+                                true))
+                        .orElseGet(() -> given.get(output.place())))
+                .toList();
+    }
+
+    private List<Output> outputsAmong(List<Column> given) {
+        Iterator<SelectItem> calls =
+                outputs.stream().filter(item -> effectOf(item) != null).iterator();
+        List<Output> found = new ArrayList<>();
+        for (int at = 0;
+                at < given.size();
+                at += found.getLast().call().map(EffectCalls::width).orElse(1)) {
+            found.add(new Output(at, given.get(at).name().equals(CALL) ? Optional.of(calls.next()) : Optional.empty()));
         }
-        return columns;
+        return found;
     }
 
     /** Reads the rows of {@link #query} to their end and closes them, and then makes the calls. */
@@ -128,29 +142,29 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
                 }
             });
         }
+        List<Output> places = outputsAmong(rows.columns());
         List<List<@Nullable Object>> made = new ArrayList<>();
         for (List<@Nullable Object> row : given) {
-            made.add(make(row, action));
+            made.add(make(row, places, action));
         }
         return Rows.of(columns(rows.columns()), made);
     }
 
-    private List<@Nullable Object> make(List<@Nullable Object> given, Action action) {
+    private static List<@Nullable Object> make(List<@Nullable Object> given, List<Output> places, Action action) {
         List<@Nullable Object> row = new ArrayList<>();
-        int at = 0;
-        for (SelectItem item : outputs) {
-            Effect effect = effectOf(item);
-            row.add(effect == null ? given.get(at) : action.apply(effect, given.subList(at, at + width(item))));
-            at += width(item);
+        for (Output output : places) {
+            int at = output.place();
+            row.add(
+                    output.call().orElse(null) instanceof SelectItem call
+                            ? action.apply(Objects.requireNonNull(effectOf(call)), given.subList(at, at + width(call)))
+                            : given.get(at));
         }
         return row;
     }
 
     /** A call with no arguments is given a NULL, since a query needs an output. */
-    private static int width(SelectItem item) {
-        return effectOf(item) == null
-                ? 1
-                : Math.max(1, ((FunctionCall) item.value()).arguments().size());
+    private static int width(SelectItem call) {
+        return Math.max(1, ((FunctionCall) call.value()).arguments().size());
     }
 
     private static @Nullable Effect effectOf(SelectItem item) {
@@ -171,7 +185,7 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
                         ((FunctionCall) item.value()).arguments().size())
                 .orElseThrow();
         if (types.isEmpty()) {
-            return Stream.of(new SelectItem(new ExpressionNode.NullLiteral(span), null, span));
+            return Stream.of(new SelectItem(new ExpressionNode.NullLiteral(span), CALL, span));
         }
         return IntStream.range(0, types.size())
                 .mapToObj(index -> new SelectItem(
@@ -179,7 +193,7 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
                                 ((FunctionCall) item.value()).arguments().get(index),
                                 new TypeNode(new TypeName(types.get(index), List.of()), "", 0, span),
                                 span),
-                        null,
+                        index == 0 ? CALL : null,
                         span));
     }
 }

@@ -145,6 +145,7 @@ public final class Interruption {
         @Override
         public void throwIfCancelledByNow() {
             check();
+            checkClient();
         }
     }
 

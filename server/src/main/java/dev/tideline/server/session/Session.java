@@ -47,7 +47,7 @@ public final class Session implements AutoCloseable {
     public Session(Database database, Account account, Client client, Map<String, String> startup) {
         this.database = database;
         this.caller = new Database.Caller(account, new Settings(account.defaultSettings(), startup), client);
-        caller.settings().locks().attach(database.locks());
+        caller.settings().locks().attach(database.locks(), account.id());
     }
 
     public Settings settings() {
@@ -163,6 +163,9 @@ public final class Session implements AutoCloseable {
     /** Starts a statement that returns rows. Any other is left for {@link #execute}. */
     public Optional<Rows> open(Request request) {
         beginStatement(request.statement());
+        if (!mayOvertakeInserts(request.statement())) {
+            checkRows();
+        }
         if (EffectCalls.in(request.statement()).orElse(null) instanceof EffectCalls calls) {
             return Optional.of(calls.make(block.read(request.partHere(calls.query())), this::bringAbout));
         }
@@ -174,6 +177,13 @@ public final class Session implements AutoCloseable {
             case Statement.Operate _ -> Optional.of(block.operate(request));
             case Statement.SessionCommand _, Statement.Change _ -> Optional.empty();
         };
+    }
+
+    /** Any other must wait for the errors that earlier INSERTs have coming. A load id decides what those are. */
+    private static boolean mayOvertakeInserts(Statement statement) {
+        return statement instanceof Statement.Insert
+                || statement instanceof Statement.Commit
+                || (statement instanceof Statement.SetSetting set && set.name().equals(Setting.LOAD_ID.label));
     }
 
     /**

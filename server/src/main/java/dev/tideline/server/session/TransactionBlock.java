@@ -64,6 +64,7 @@ final class TransactionBlock {
 
     void makeExplicit() {
         explicit = true;
+        settings.locks().noteBlock();
     }
 
     boolean hasFailed() {
@@ -101,6 +102,7 @@ final class TransactionBlock {
         if (!(request.statement() instanceof Statement.Operate(OperatorTask task)
                 && (task instanceof OperatorTask.ShowBackups || task instanceof OperatorTask.VerifyBackup))) {
             loadId.beforeChange(ChangeKind.OTHER, () -> true);
+            settings.locks().requireHeld();
         }
         return read(request);
     }

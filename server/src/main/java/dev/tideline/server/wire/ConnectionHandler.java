@@ -254,7 +254,10 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
                 named.forget(message.character(), message.string());
                 out.begin('3').end();
             }
-            case 'S' -> executor.endImplicitBlock();
+            case 'S' -> {
+                executor.endImplicitBlock();
+                session.checkRows();
+            }
             case 'H' -> replies.flush();
             case 'd', 'c', 'f' -> {
                 // The rest of a COPY that has already failed.
@@ -277,7 +280,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             executeWithRepeats(portal, mostRows);
         } else {
             declinedRepeats = Math.max(0, declinedRepeats - 1);
-            executor.execute(portal, mostRows, this::syncIsNext, false);
+            executor.execute(portal, mostRows, this::syncIsNext);
         }
     }
 
@@ -296,7 +299,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
                         : null);
         replies.offer(repeats);
         try {
-            executor.execute(portal, mostRows, this::syncIsNext, false);
+            executor.execute(portal, mostRows, this::syncIsNext);
         } finally {
             replies.offer(Repeats.NONE);
         }
@@ -353,9 +356,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             named.pointErrorsAt(prepared.source());
             Portal portal = named.portalFor(prepared, List.of(), FormatCodes.TEXT);
             named.replace(StatementsAndPortals.UNNAMED, portal);
-            portal.describe(session).ifPresent(columns -> replies.describe(columns, FormatCodes.TEXT));
-            boolean isLast = prepared == all.getLast();
-            executor.execute(portal, 0, () -> isLast, isLast);
+            executor.describeAndExecute(portal, prepared == all.getLast());
             // A later Execute must not take this portal for the one that the client bound.
             named.forget('P', StatementsAndPortals.UNNAMED);
         }

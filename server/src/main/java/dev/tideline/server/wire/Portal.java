@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.session.BlockScope;
+import dev.tideline.server.session.EffectCalls;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
@@ -61,9 +62,17 @@ final class Portal implements AutoCloseable {
         return formats;
     }
 
-    /** The statement's rows, if it is of a kind that has them. The first call starts the query. */
+    /** The statement's rows, if it has them without doing anything but read. The first call starts the query. */
     Optional<Rows> open(Session session) {
+        return hasEffects() ? rows : start(session);
+    }
+
+    /** Likewise for an Execute, before which nothing may take effect. */
+    Optional<Rows> start(Session session) {
         if (rows.isEmpty()) {
+            if (hasEffects() && prepared.isDescribed()) {
+                describe(session);
+            }
             rows = session.open(request);
             try {
                 rows.ifPresent(opened -> prepared.checkResult(opened.columns()));
@@ -75,14 +84,28 @@ final class Portal implements AutoCloseable {
         return rows;
     }
 
-    /** What a RowDescription says of its rows. It opens them. */
+    /** What a RowDescription says of its rows. It may open them. */
     Optional<List<Column>> describe(Session session) {
-        if (request.statement() instanceof Statement.MayReturn write && write.returnsRows()) {
+        if (rows.isEmpty()
+                && (hasEffects()
+                        || (request.statement() instanceof Statement.MayReturn write && write.returnsRows()))) {
             Optional<List<Column>> columns = session.describe(request).columns();
             columns.ifPresent(prepared::checkResult);
             return columns.map(prepared::asDescribed);
         }
         return open(session).map(opened -> prepared.asDescribed(opened.columns()));
+    }
+
+    /** A write is bound anew after a wait or a conflict, perhaps to an altered table. */
+    void checkReturned(List<Column> columns) {
+        if (prepared.isDescribed()) {
+            prepared.checkResult(columns);
+        }
+    }
+
+    private boolean hasEffects() {
+        return request.statement() instanceof Statement.Operate
+                || EffectCalls.in(request.statement()).isPresent();
     }
 
     /** Empty until it is opened. */
@@ -94,6 +117,7 @@ final class Portal implements AutoCloseable {
     void wrote(String commandTag, Rows returned) {
         tag = Optional.of(commandTag);
         rows = Optional.of(returned);
+        prepared.checkResult(returned.columns());
     }
 
     Optional<String> tagOfWrite() {

@@ -21,15 +21,32 @@ final class PortalExecutor {
         this.out = out;
     }
 
+    /** For an Execute. */
+    void execute(Portal portal, int maxRows, BooleanSupplier isLast) throws IOException {
+        execute(portal, maxRows, isLast, false, () -> {});
+    }
+
+    /** For a statement of a simple query. Its rows are described only once they are there, so a write may wait for an ALTER. */
+    void describeAndExecute(Portal portal, boolean isLast) throws IOException {
+        execute(
+                portal,
+                0,
+                () -> isLast,
+                isLast,
+                () -> portal.describe(session).ifPresent(columns -> replies.describe(columns, FormatCodes.TEXT)));
+    }
+
     /** @param endsQuery it is the last of a simple query, whose CommandComplete says that all of that is saved */
-    void execute(Portal portal, int maxRows, BooleanSupplier isLast, boolean endsQuery) throws IOException {
+    private void execute(Portal portal, int maxRows, BooleanSupplier isLast, boolean endsQuery, Runnable beforeRows)
+            throws IOException {
         Statement statement = portal.request().statement();
-        Optional<Rows> rows = portal.open(session);
+        Optional<Rows> rows = portal.start(session);
         if (portal.tagOfWrite().isPresent()) {
             session.beginStatement(statement);
             sendReturned(portal, maxRows, isLast, endsQuery);
         } else if (rows.isPresent()) {
             session.beginStatement(statement);
+            beforeRows.run();
             long limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
             long sent = replies.sendRows(rows.get(), portal.formats(), limit);
             if (!rows.get().isFinal()) {
@@ -47,10 +64,7 @@ final class PortalExecutor {
             if (statement instanceof Statement.Savepoint(String name)) {
                 named.chargeForSession(2L * name.length());
             }
-            if (statement instanceof Statement.Correct) {
-                // The columns that the client was told of must still be right before anything is written.
-                portal.describe(session);
-            }
+            replies.checkReturnedBy(portal::checkReturned);
             String tag = statement instanceof Statement.Prepare prepare
                     ? named.prepare(prepare)
                     : session.execute(portal.request(), isLast);
@@ -61,6 +75,7 @@ final class PortalExecutor {
             }
             named.followUp(statement);
             if (portal.tagOfWrite().isPresent()) {
+                beforeRows.run();
                 sendReturned(portal, maxRows, isLast, endsQuery);
             } else {
                 complete(tag, endsQuery || (session.status() == Session.Status.IDLE && isLast.getAsBoolean()));

@@ -171,6 +171,11 @@ final class Prepared {
         }
     }
 
+    /** Whether a client has been told its columns. */
+    boolean isDescribed() {
+        return result != null;
+    }
+
     /** Rises whenever its {@link #memento} may have changed. */
     int revision() {
         return revision;

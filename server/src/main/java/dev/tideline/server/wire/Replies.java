@@ -41,6 +41,7 @@ final class Replies implements Client {
     private Repeats repeats = Repeats.NONE;
     private Runnable drainEncoder = NOTHING;
     private Optional<Rows> returned = Optional.empty();
+    private Consumer<List<Column>> returnCheck = _ -> {};
     private volatile Rows sending;
     private final AtomicLong batchesSent = new AtomicLong();
 
@@ -287,6 +288,16 @@ final class Replies implements Client {
             out.int16(format);
         }
         out.end();
+    }
+
+    /** For the statement that is about to run. */
+    void checkReturnedBy(Consumer<List<Column>> check) {
+        returnCheck = check;
+    }
+
+    @Override
+    public void willReturn(List<Column> columns) {
+        returnCheck.accept(columns);
     }
 
     @Override

@@ -57,7 +57,7 @@ public record Budget(long heapBytes) {
                 || after.views != before.views
                 || after.aggregates() != before.aggregates()
                 || after.users() != before.users()
-                || after.registry != before.registry;
+                || !after.registry.sharesDefinitionsWith(before.registry);
         long mostDefinitions = spareBytes() / 4;
         long definitions = defines ? Footprint.definitions(after) : 0;
         if (definitions > mostDefinitions && definitions > Footprint.definitions(before)) {

@@ -129,6 +129,11 @@ public final class CatalogState {
         return registry.locks();
     }
 
+    /** When, by {@link #clockMillis}, a session last wrote to the table under LOCK TABLE. Each such commit raises it, from zero. */
+    public long lastLockedWrite(long table) {
+        return registry.lockedWrites().getOrDefault(table, 0L);
+    }
+
     public Sources sources() {
         return sources;
     }
@@ -200,7 +205,7 @@ public final class CatalogState {
     @SuppressWarnings("ReferenceEquality")
     public boolean sharesDefinitionsWith(CatalogState other) {
         return users == other.users
-                && registry == other.registry
+                && registry.sharesDefinitionsWith(other.registry)
                 && views == other.views
                 && aggregates == other.aggregates;
     }
@@ -226,6 +231,11 @@ public final class CatalogState {
     /** Whether no transaction under this load id can change anything. */
     public boolean isLoadIdTaken(String id) {
         return savedLoads.fingerprintOf(id).isPresent() || EarlierIds.isTaken(id, this);
+    }
+
+    /** Throws what a commit would be refused with, if 63e37806 or an earlier release has saved a load under its id. */
+    public void requireFreeOfOldest(LoadClaim claim) {
+        EarlierIds.requireFreeOfOldest(claim, this);
     }
 
     public boolean hasLoad(String loadId) {

@@ -224,6 +224,10 @@ public sealed interface Command {
     @Since(13)
     record Audited(AuditEvent event, Command command) implements Command {}
 
+    /** A definition that is a whole transaction, of a session that has locks. It is refused if one of them is gone. */
+    @Since(14)
+    record UnderLocks(List<Long> locks, Command command) implements Command {}
+
     /** What a client asks for. Refused unless its user has the rights at that moment, and it keeps to the {@link Budget}. */
     @Since(2)
     record OnBehalf(Rights rights, Command command) implements Command {}

@@ -196,6 +196,10 @@ final class CommandRules {
                 definitions.changeUsers(new Users.Note(event), 0);
                 yield run(change);
             }
+            case Command.UnderLocks(List<Long> locks, Command change) -> {
+                locks.forEach(id -> commits.requireStillTrue(new Premise.HoldsLock(id)));
+                yield run(change);
+            }
             case Command.OnBehalf(Rights asker, Command change) -> onBehalf(asker, change);
         };
     }

@@ -27,6 +27,7 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
             take(step);
         }
         commit.steps().forEach(this::noteRemoval);
+        LockRules.finish(commit.steps(), draft);
         commit.claim().ifPresent(claim -> new LoadIdRules(claim).take(draft));
         new EarlierLoads(draft).keep(commit, before);
         return draft.saved(0);
@@ -89,7 +90,7 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
         }
     }
 
-    private void requireStillTrue(Premise premise) {
+    void requireStillTrue(Premise premise) {
         if (!draft.heldForMembers.contains(premise) && !premise.holdsIn(draft.state())) {
             throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + premise.name() + "\" has changed");
         }

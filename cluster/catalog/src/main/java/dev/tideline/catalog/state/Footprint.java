@@ -49,6 +49,7 @@ public final class Footprint {
             case Command.CommitTransaction commit ->
                 commit.steps().stream().mapToLong(Footprint::of).sum();
             case Command.Audited audited -> of(audited.command());
+            case Command.UnderLocks locked -> of(locked.command());
             case Command.CreateTable create -> table(create.name(), create.columns(), create.partitions());
             case Command.CreateView create -> of(create.view());
             case Command.CreateAggregate(String name, byte[] definition) -> aggregate(name, definition);
@@ -238,6 +239,7 @@ public final class Footprint {
                     Premise.SameNames _,
                     Premise.KeysChecked _,
                     Premise.HoldsLock _,
+                    Premise.NoLockedWrite _,
                     Premise.SameMeaning _,
                     Premise.Granted _,
                     Premise.GrantedColumn _,

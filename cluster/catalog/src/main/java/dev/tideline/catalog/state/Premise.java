@@ -152,6 +152,10 @@ public sealed interface Premise {
         }
     }
 
+    /** Nobody has written to the table under LOCK TABLE since a write began. That one would have had to wait for it. */
+    @Since(14)
+    record NoLockedWrite(String name, long table, long lastLockedWrite) implements Premise {}
+
     record SameView(String name, Optional<StoredView> view) implements Premise {}
 
     /** The definition is empty if there is no such aggregate. */
@@ -241,6 +245,7 @@ public sealed interface Premise {
                 view.equals(Optional.ofNullable(state.views().get(name)));
             case KeysChecked _ -> true;
             case HoldsLock(long id) -> state.locks().stream().anyMatch(lock -> lock.id() == id && lock.isGranted());
+            case NoLockedWrite(String _, long table, long last) -> state.lastLockedWrite(table) <= last;
             case SameUser(String name, long id) -> userId(name, state) == id;
             case SameAggregate(String name, byte[] definition) -> Arrays.equals(definition, definition(name, state));
         };

@@ -38,6 +38,7 @@ public final class Racks {
         return switch (command) {
             case Command.OnBehalf asked -> keepsTheClusterRunning(asked.command());
             case Command.Audited audited -> keepsTheClusterRunning(audited.command());
+            case Command.UnderLocks locked -> keepsTheClusterRunning(locked.command());
             case Command.Repost _,
                     Command.Join _,
                     Command.ChangeVoter _,

@@ -15,6 +15,7 @@ import org.pcollections.TreePMap;
  * @param schemas their ids by name. Neither public nor the temporary ones are listed.
  * @param details by object. One that has none here has those that it had before there were any.
  * @param aggregateOwners by name. One from before aggregates had owners is the built-in admin's.
+ * @param lockedWrites see {@link CatalogState#lastLockedWrite}
  */
 record Registry(
         Map<String, Long> schemas,
@@ -24,15 +25,29 @@ record Registry(
         @Since(7) Optional<KeptPast> past,
         @Since(9) Map<String, Long> aggregateOwners,
         @Since(13) List<CatalogLock> locks,
-        @Since(14) List<StoredEnum> enums) {
+        @Since(14) List<StoredEnum> enums,
+        @Since(14) Map<Long, Long> lockedWrites) {
     static final Registry EMPTY = new Registry(
-            Map.of(), Map.of(), Map.of(), Optional.empty(), Optional.empty(), Map.of(), List.of(), List.of());
+            Map.of(), Map.of(), Map.of(), Optional.empty(), Optional.empty(), Map.of(), List.of(), List.of(), Map.of());
 
     Registry {
         schemas = sorted(schemas);
         details = sorted(details);
         locations = sorted(locations);
         aggregateOwners = sorted(aggregateOwners);
+        lockedWrites = sorted(lockedWrites);
+    }
+
+    /** Whether the two surely differ in nothing but locks. It is free. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean sharesDefinitionsWith(Registry other) {
+        return schemas == other.schemas
+                && details == other.details
+                && locations == other.locations
+                && restoration.equals(other.restoration)
+                && past.orElse(null) == other.past.orElse(null)
+                && aggregateOwners == other.aggregateOwners
+                && enums == other.enums;
     }
 
     Details of(long object) {
@@ -48,7 +63,8 @@ record Registry(
                 past,
                 aggregateOwners,
                 locks,
-                enums);
+                enums,
+                lockedWrites);
     }
 
     Registry without(Collection<Long> objects) {
@@ -60,17 +76,34 @@ record Registry(
                 past,
                 aggregateOwners,
                 locks,
-                enums);
+                enums,
+                lockedWrites);
     }
 
     Registry withSchema(String name, long id) {
         return new Registry(
-                sorted(schemas).plus(name, id), details, locations, restoration, past, aggregateOwners, locks, enums);
+                sorted(schemas).plus(name, id),
+                details,
+                locations,
+                restoration,
+                past,
+                aggregateOwners,
+                locks,
+                enums,
+                lockedWrites);
     }
 
     Registry withoutSchema(String name) {
         return new Registry(
-                sorted(schemas).minus(name), details, locations, restoration, past, aggregateOwners, locks, enums);
+                sorted(schemas).minus(name),
+                details,
+                locations,
+                restoration,
+                past,
+                aggregateOwners,
+                locks,
+                enums,
+                lockedWrites);
     }
 
     Registry withLocation(FileLocation location) {
@@ -82,12 +115,21 @@ record Registry(
                 past,
                 aggregateOwners,
                 locks,
-                enums);
+                enums,
+                lockedWrites);
     }
 
     Registry withoutLocation(long id) {
         return new Registry(
-                schemas, details, sorted(locations).minus(id), restoration, past, aggregateOwners, locks, enums);
+                schemas,
+                details,
+                sorted(locations).minus(id),
+                restoration,
+                past,
+                aggregateOwners,
+                locks,
+                enums,
+                lockedWrites);
     }
 
     Registry after(Restoration restored) {
@@ -99,19 +141,27 @@ record Registry(
                 Optional.empty(),
                 aggregateOwners,
                 List.of(),
-                enums);
+                enums,
+                Map.of());
     }
 
     Registry withLocks(List<CatalogLock> changed) {
-        return new Registry(schemas, details, locations, restoration, past, aggregateOwners, changed, enums);
+        return new Registry(
+                schemas, details, locations, restoration, past, aggregateOwners, changed, enums, lockedWrites);
+    }
+
+    Registry withLockedWrites(Map<Long, Long> changed) {
+        return new Registry(schemas, details, locations, restoration, past, aggregateOwners, locks, enums, changed);
     }
 
     Registry withEnums(List<StoredEnum> changed) {
-        return new Registry(schemas, details, locations, restoration, past, aggregateOwners, locks, changed);
+        return new Registry(
+                schemas, details, locations, restoration, past, aggregateOwners, locks, changed, lockedWrites);
     }
 
     Registry withPast(Optional<KeptPast> changed) {
-        return new Registry(schemas, details, locations, restoration, changed, aggregateOwners, locks, enums);
+        return new Registry(
+                schemas, details, locations, restoration, changed, aggregateOwners, locks, enums, lockedWrites);
     }
 
     Registry withAggregateOwner(String name, long owner) {
@@ -123,7 +173,8 @@ record Registry(
                 past,
                 sorted(aggregateOwners).plus(name, owner),
                 locks,
-                enums);
+                enums,
+                lockedWrites);
     }
 
     Registry withoutAggregate(String name) {
@@ -135,7 +186,8 @@ record Registry(
                 past,
                 sorted(aggregateOwners).minus(name),
                 locks,
-                enums);
+                enums,
+                lockedWrites);
     }
 
     Registry withEach(UnaryOperator<Details> change) {

@@ -3,8 +3,10 @@ package dev.tideline.catalog.state;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.Segment;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -14,6 +16,19 @@ public sealed interface TransactionStep {
     /** The files that it would have a table list. */
     default List<Segment> segments() {
         return List.of();
+    }
+
+    /** The ids of the tables whose rows these steps write. */
+    static Set<Long> tablesWritten(List<TransactionStep> steps) {
+        Set<Long> tables = new HashSet<>();
+        for (TransactionStep step : steps) {
+            switch (step) {
+                case Append append -> tables.add(append.table());
+                case Delete delete -> tables.add(delete.table());
+                case Define _, Expect _, Advance _ -> {}
+            }
+        }
+        return tables;
     }
 
     /** @param areCopies whether the rows were in the table already. It is only in the logs of earlier releases. */

@@ -10,6 +10,7 @@ import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -30,6 +32,9 @@ public final class KeyLocks {
         @SuppressWarnings("ArrayRecordComponent") // It is only a message.
         record Take(long table, long owner, long[] keys, boolean wantsTurn) implements Request {}
 
+        @SuppressWarnings("ArrayRecordComponent") // Likewise.
+        record TakeForGroup(long table, long owner, long[] keys) implements Request {}
+
         record Release(long table, long owner) implements Request {}
     }
 
@@ -42,11 +47,21 @@ public final class KeyLocks {
 
         /** Waits until no other transaction holds any of these hashes of keys, nor the table's turn to commit if that is wanted. */
         public void take(long table, long[] keys, boolean wantsTurn) {
-            byte[] request = REQUESTS.encode(new Request.Take(table, owner, keys, wantsTurn));
+            var _ = ask(table, new Request.Take(table, owner, keys, wantsTurn));
+        }
+
+        /** Likewise with the turn, but false if one of the keys is held for more than a commit. */
+        public boolean tryToTake(long table, long[] keys) {
+            return ask(table, new Request.TakeForGroup(table, owner, keys));
+        }
+
+        private boolean ask(long table, Request take) {
+            byte[] request = REQUESTS.encode(take);
             for (int keeper = keeperOf(table); ; keeper = keeperOf(table)) {
                 places.add(new Place(keeper, table));
-                if (endsAt(keeper, table, calls.call(keeper, request, LONGEST_WAIT))) {
-                    return;
+                CompletableFuture<byte[]> reply = calls.call(keeper, request, LONGEST_WAIT);
+                if (endsAt(keeper, table, reply)) {
+                    return reply.state() != Future.State.SUCCESS || !Arrays.equals(reply.resultNow(), REFUSED);
                 }
             }
         }
@@ -66,6 +81,7 @@ public final class KeyLocks {
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
     private static final int POLL_MILLIS = 50;
     private static final byte[] DONE = new byte[0];
+    private static final byte[] REFUSED = {1};
 
     private final Transport transport;
     private final Catalog catalog;
@@ -104,6 +120,14 @@ public final class KeyLocks {
                                 take.keys(),
                                 take.wantsTurn(),
                                 () -> reply.complete(DONE),
+                                System.nanoTime());
+            case Request.TakeForGroup take ->
+                queues.computeIfAbsent(take.table(), _ -> new KeyQueue())
+                        .requestTurn(
+                                new KeyQueue.Owner(from, take.owner()),
+                                take.keys(),
+                                () -> reply.complete(DONE),
+                                () -> reply.complete(REFUSED),
                                 System.nanoTime());
             case Request.Release(long table, long owner) -> {
                 KeyQueue queue = queues.get(table);

@@ -1,7 +1,6 @@
 package dev.tideline.storage.keys;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
@@ -23,21 +22,26 @@ final class KeyQueue {
     /** A turn lasts for one commit. */
     static final long TURN_NANOS = 2_000_000_000L;
 
-    /** From its holder's latest grant. */
+    /** From the grant of each key. */
     static final long KEYS_NANOS = 5_000_000_000L;
 
     /** A transaction. */
     record Owner(int node, long number) {}
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Waiter(Owner owner, long[] keys, boolean wantsTurn, Runnable grant) {}
+    private record Waiter(
+            Owner owner,
+            long[] keys,
+            boolean wantsTurn,
+            Runnable grant,
+            @Nullable Runnable refusal) {}
 
-    private static final class Holder {
-        final List<long[]> keys = new ArrayList<>();
-        long sinceNanos;
-    }
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Grant(long[] keys, long sinceNanos) {}
 
-    private final Map<Owner, Holder> holders = new HashMap<>();
+    /** Each one's grants, oldest first. */
+    private final Map<Owner, Deque<Grant>> holders = new HashMap<>();
+
     private final Map<Long, Owner> keyOwners = new HashMap<>();
     private final Map<Owner, Waiter> waiters = new LinkedHashMap<>();
     private @Nullable Owner inTurn;
@@ -45,9 +49,15 @@ final class KeyQueue {
 
     /** The grant runs once the owner has all of it. An owner waits for one thing at a time. */
     void request(Owner owner, long[] keys, boolean wantsTurn, Runnable grant, long nowNanos) {
-        Waiter waiter = new Waiter(owner, keys, wantsTurn, grant);
+        Waiter waiter = new Waiter(owner, keys, wantsTurn, grant, null);
         // Where PostgreSQL would fail one of them, this one goes ahead, and the later commit sorts it out.
-        waiters.put(owner, closesCircle(waiter) ? new Waiter(owner, new long[0], wantsTurn, grant) : waiter);
+        waiters.put(owner, closesCircle(waiter) ? new Waiter(owner, new long[0], wantsTurn, grant, null) : waiter);
+        serve(nowNanos);
+    }
+
+    /** For a group of transactions, which waits for commits, but is refused a key that anyone holds for longer. */
+    void requestTurn(Owner owner, long[] keys, Runnable grant, Runnable refusal, long nowNanos) {
+        waiters.put(owner, new Waiter(owner, keys, true, grant, refusal));
         serve(nowNanos);
     }
 
@@ -65,8 +75,11 @@ final class KeyQueue {
             inTurn = null;
         }
         waiters.keySet().removeIf(owner -> !isUp.test(owner.node()));
-        Map.copyOf(holders).forEach((owner, holder) -> {
-            if (!isUp.test(owner.node()) || nowNanos - holder.sinceNanos > KEYS_NANOS) {
+        Map.copyOf(holders).forEach((owner, grants) -> {
+            while (!grants.isEmpty() && nowNanos - grants.getFirst().sinceNanos() > KEYS_NANOS) {
+                free(grants.removeFirst());
+            }
+            if (!isUp.test(owner.node()) || grants.isEmpty()) {
                 forget(owner);
             }
         });
@@ -79,29 +92,37 @@ final class KeyQueue {
 
     private void forget(Owner owner) {
         inTurn = owner.equals(inTurn) ? null : inTurn;
-        Holder holder = holders.remove(owner);
-        if (holder != null) {
-            holder.keys.forEach(some -> Arrays.stream(some).forEach(keyOwners::remove));
+        Deque<Grant> grants = holders.remove(owner);
+        if (grants != null) {
+            grants.forEach(this::free);
         }
+    }
+
+    private void free(Grant grant) {
+        Arrays.stream(grant.keys()).forEach(keyOwners::remove);
     }
 
     private void serve(long nowNanos) {
         for (Iterator<Waiter> all = waiters.values().iterator(); all.hasNext(); ) {
             Waiter waiter = all.next();
-            if ((!waiter.wantsTurn() || inTurn == null || inTurn.equals(waiter.owner()))
-                    && blockers(waiter).findAny().isEmpty()) {
+            if (waiter.wantsTurn() && inTurn != null && !inTurn.equals(waiter.owner())) {
+                continue;
+            }
+            if (blockers(waiter).findAny().isEmpty()) {
                 all.remove();
                 grant(waiter, nowNanos);
+            } else if (waiter.refusal() instanceof Runnable refusal) {
+                all.remove();
+                refusal.run();
             }
         }
     }
 
     private void grant(Waiter waiter, long nowNanos) {
-        Holder holder = holders.computeIfAbsent(waiter.owner(), _ -> new Holder());
-        holder.sinceNanos = nowNanos;
-        holder.keys.add(Arrays.stream(waiter.keys())
+        long[] keys = Arrays.stream(waiter.keys())
                 .filter(key -> keyOwners.putIfAbsent(key, waiter.owner()) == null)
-                .toArray());
+                .toArray();
+        holders.computeIfAbsent(waiter.owner(), _ -> new ArrayDeque<>()).add(new Grant(keys, nowNanos));
         if (waiter.wantsTurn()) {
             inTurn = waiter.owner();
             turnSinceNanos = nowNanos;

@@ -35,6 +35,7 @@ final class KeySearch {
     private final CatalogState state;
     private final SegmentStore store;
     private final SegmentKeysCache cache;
+    private final List<SegmentKeysCache.Source> sources;
     private final long[] hashes;
     private final IntFunction<int[]> keysOfPartition;
     private final RowMask selection = new RowMask();
@@ -51,6 +52,9 @@ final class KeySearch {
         this.state = state;
         this.store = store;
         this.cache = cache;
+        this.sources = question.columns().stream()
+                .map(column -> SegmentKeysCache.Source.of(table, column))
+                .toList();
         this.hashes = RowHash.of(question.keys().columns(), question.keys().size());
         this.keysOfPartition = KeyQuestion.byPartition(table, question.columns(), question.keys());
     }
@@ -84,7 +88,7 @@ final class KeySearch {
         int[] keys = keysOfPartition.apply(place.partition());
         IntStream.Builder found = IntStream.builder();
         SegmentKeys resident = cache.get(
-                        new SegmentKeysCache.Name(place.segment(), place.checksum(), question.columns()),
+                        new SegmentKeysCache.Name(place.segment(), place.checksum(), sources),
                         place.rows(),
                         () -> load(place))
                 .filter(known -> known.deletedRows <= place.deletedRows())

@@ -1,5 +1,9 @@
 package dev.tideline.storage.keys;
 
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Alteration;
+import dev.tideline.columns.table.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +23,23 @@ final class SegmentKeysCache {
     /** A minute, at the usual beat. */
     private static final int IDLE_BEATS = 120;
 
-    record Name(long segment, long checksum, List<Integer> columns) {}
+    /** An ALTER that is rolled back gives its ordinals back, so the columns go by all that decides how a file is read for them. */
+    record Name(long segment, long checksum, List<Source> columns) {}
+
+    /** @param origins how it came to be, by the columns that it was widened from */
+    record Source(int ordinal, List<Type> types, List<Alteration> origins) {
+        static Source of(Table table, int ordinal) {
+            List<Type> types = new ArrayList<>();
+            List<Alteration> origins = new ArrayList<>();
+            for (int column = ordinal; column >= 0; ) {
+                types.add(table.column(column).type());
+                Optional<Alteration> origin = Optional.ofNullable(table.originOf(column));
+                origin.ifPresent(origins::add);
+                column = origin.orElse(null) instanceof Alteration.Widened widened ? widened.from() : -1;
+            }
+            return new Source(ordinal, types, origins);
+        }
+    }
 
     private static final class Entry {
         final long bytes;

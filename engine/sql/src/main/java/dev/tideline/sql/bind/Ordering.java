@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import dev.tideline.plan.Plans;
 
 /**
  * The ORDER BY, OFFSET and LIMIT of a query. The last two may be null.
@@ -157,6 +158,24 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
     static Relation forOutput(Relation rows) {
         List<WindowStep.Key> order = rows.order().keysFor(ImpliedOrder.Reach.OUTPUT);
         return order.isEmpty() ? rows : arranged(rows, order, 0, Plan.Sort.ALL);
+    }
+
+    /**
+     * The rows in the order in which an INSERT is to draw their identities, settle their conflicts and return them. Joins and
+     * unions scatter them, even those of a policy. A lone list or series is left as it comes.
+     */
+    static Relation forWrite(Relation rows) {
+        List<WindowStep.Key> order = rows.order().keysFor(ImpliedOrder.Reach.LIMITS);
+        Plan source = rows.plan();
+        while (Plans.isRowByRow(source)) {
+            source = source.inputs().getFirst();
+        }
+        // The rows of an ORDER BY have a sort beneath them.
+        if (order.isEmpty() || source.inputs().isEmpty()) {
+            return rows;
+        }
+        rows.binding().naturalOrders().need(order);
+        return sorted(rows, order, 0, Plan.Sort.ALL, false);
     }
 
     private static Relation arranged(Relation rows, List<WindowStep.Key> order, long skipped, long kept) {

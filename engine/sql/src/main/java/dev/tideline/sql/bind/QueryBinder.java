@@ -55,20 +55,32 @@ public final class QueryBinder {
             targets.forEach(ordinal -> target.access().require(Privilege.INSERT, ordinal));
             return rows;
         }
-        Result stored = storedRows(Scope.top(binding, query), query, target, targets, allNeeded);
+        Result stored = storedRows(Scope.top(binding, query), query, target, targets, allNeeded, false)
+                .rows();
         return stored.relation().project(stored.values(), stored.names(), "INSERT");
     }
 
-    static Result storedRows(
-            Scope scope, QueryNode query, Namespace.Target target, List<Integer> targets, boolean allNeeded) {
+    /** @param givenColumns how many outputs the query has. The other columns have their defaults. */
+    record StoredRows(Result rows, int givenColumns) {}
+
+    /** @param keepsOrder whether they will be put {@link Ordering#forWrite in order} */
+    static StoredRows storedRows(
+            Scope scope,
+            QueryNode query,
+            Namespace.Target target,
+            List<Integer> targets,
+            boolean allNeeded,
+            boolean keepsOrder) {
         if (query instanceof With with) {
-            return storedRows(CommonTables.declare(scope, with, List.of()), with.body(), target, targets, allNeeded);
+            return storedRows(
+                    CommonTables.declare(scope, with, List.of()), with.body(), target, targets, allNeeded, keepsOrder);
         }
         Binding binding = scope.binding();
         Table table = target.table();
         List<Column> columns = targets.stream().map(table.columns()::get).toList();
         Result result = query instanceof ValuesList listed
-                ? ValuesBinder.bind(scope, listed, columns, output -> Defaults.of(binding, target, targets.get(output)))
+                ? ValuesBinder.bind(
+                        scope, listed, columns, keepsOrder, output -> Defaults.of(binding, target, targets.get(output)))
                 : bind(scope, query);
         int given = result.fields().size();
         if (given > targets.size() || allNeeded && given < targets.size()) {
@@ -87,8 +99,12 @@ public final class QueryBinder {
         Block block = new Block(result.relation());
         RowPolicies.checkNew(
                 block, table, values, Expression.TRUE, target.access().rowTests(Privilege.INSERT, Access.Rows.NEW));
-        return Result.of(
-                block.relation(), table.columns().stream().map(Column::name).toList(), values);
+        return new StoredRows(
+                Result.of(
+                        block.relation(),
+                        table.columns().stream().map(Column::name).toList(),
+                        values),
+                given);
     }
 
     static Result bind(Scope scope, QueryNode query) {

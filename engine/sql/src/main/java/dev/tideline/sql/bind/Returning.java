@@ -33,7 +33,8 @@ public final class Returning {
         Table table = target.table();
         Scope outer = CommonTables.ofWrite(binding, parts);
         Result rows = QueryBinder.storedRows(
-                        outer, source, target, ColumnLists.ordinals(listed, table), !listed.isEmpty())
+                        outer, source, target, ColumnLists.ordinals(listed, table), !listed.isEmpty(), true)
+                .rows()
                 .computed();
         List<Field> columns = columnsOf(table, asStored(table, rows.values()));
         Set<Integer> read = requireWhenRead(binding, target, columns);
@@ -52,7 +53,7 @@ public final class Returning {
                         target.access().rowTests(Privilege.SELECT, Access.Rows.EXISTING));
             }
             Result all = new Result(block.relation(), fields);
-            return all.relation().project(all.values(), all.names(), "INSERT");
+            return Ordering.forWrite(all.relation()).project(all.values(), all.names(), "INSERT");
         });
     }
 

@@ -29,8 +29,11 @@ import java.util.stream.Stream;
 
 /** Binds an INSERT ... ON CONFLICT, as a query for the proposed rows and what is done with each. */
 public final class UpsertBinder {
-    /** The rows have all of the table's columns. */
-    public record Upsert(Plan rows, ConflictAction action) {}
+    /**
+     * @param rows in order, with all of the table's columns
+     * @param givenColumns how many outputs the statement's query has
+     */
+    public record Upsert(Plan rows, ConflictAction action, int givenColumns) {}
 
     private final Scope outer;
     private final String name;
@@ -38,6 +41,7 @@ public final class UpsertBinder {
     private final boolean hasClause;
     private final Namespace.Target target;
     private final Table table;
+    private int givenColumns;
 
     /** The parts hold the source, the clause, any RETURNING and any WITH. */
     public UpsertBinder(Binding binding, QueryNode parts, String name, Optional<OnConflict> clause) {
@@ -59,7 +63,7 @@ public final class UpsertBinder {
         Optional<ConflictAction.Update> update =
                 clause.assignments().isEmpty() ? Optional.empty() : Optional.of(update());
         if (returning.isEmpty()) {
-            return new Upsert(rows, new ConflictAction(arbiters, update, List.of(), List.of()));
+            return new Upsert(rows, new ConflictAction(arbiters, update, List.of(), List.of()), givenColumns);
         }
         RowFormulas formulas = new RowFormulas(outer.binding(), table.columns(), "this RETURNING");
         List<Field> fields = formulas.fields(formulas.scope(outer, namesOf(formulas.variables())), returning);
@@ -69,7 +73,7 @@ public final class UpsertBinder {
                 .mapToObj(index ->
                         new Column(fields.get(index).name(), values.get(index).type(), true))
                 .toList();
-        return new Upsert(rows, new ConflictAction(arbiters, update, values, columns));
+        return new Upsert(rows, new ConflictAction(arbiters, update, values, columns), givenColumns);
     }
 
     /** @param sight what a proposed row must pass beside the policies for INSERT */
@@ -81,12 +85,15 @@ public final class UpsertBinder {
                 : Optional.empty();
         if (constants.isPresent()) {
             ordinals.forEach(ordinal -> target.access().require(Privilege.INSERT, ordinal));
+            givenColumns = ordinals.size();
             return constants.get();
         }
-        Result stored = QueryBinder.storedRows(outer, source, target, ordinals, !listed.isEmpty());
+        QueryBinder.StoredRows given = QueryBinder.storedRows(outer, source, target, ordinals, !listed.isEmpty(), true);
+        givenColumns = given.givenColumns();
+        Result stored = given.rows();
         Block block = new Block(stored.relation());
         RowPolicies.checkNew(block, table, stored.values(), Expression.TRUE, sight);
-        return block.relation().project(stored.values(), stored.names(), "INSERT");
+        return Ordering.forWrite(block.relation()).project(stored.values(), stored.names(), "INSERT");
     }
 
     private List<Index> arbiters() {

@@ -23,16 +23,22 @@ final class ValuesBinder {
     private ValuesBinder() {}
 
     static Result bind(Scope outer, ValuesList values) {
-        return bind(outer, values, List.of(), _ -> {
+        return bind(outer, values, List.of(), false, _ -> {
             throw new IllegalStateException("Only an INSERT has defaults");
         });
     }
 
     /**
      * @param targets the columns that an INSERT stores the values in, if it is one
+     * @param isNumbered whether that INSERT depends on the order of its rows
      * @param defaults theirs, by position
      */
-    static Result bind(Scope outer, ValuesList values, List<Column> targets, IntFunction<Expression> defaults) {
+    static Result bind(
+            Scope outer,
+            ValuesList values,
+            List<Column> targets,
+            boolean isNumbered,
+            IntFunction<Expression> defaults) {
         Binding binding = outer.binding();
         Relation unit = Relation.unit(binding);
         List<Relation> sources = new ArrayList<>();
@@ -67,6 +73,14 @@ final class ValuesBinder {
         if (sources.stream().allMatch(unit::equals)
                 && !columns.stream().flatMap(List::stream).allMatch(unit::covers)) {
             return correlated(values, binding, columns);
+        }
+        if (isNumbered && rows.size() > 1) {
+            columns.add(numbers(rows.size()));
+            Result numbered = Result.of(binding, plan(binding, sources, columns));
+            WindowStep.Key number = WindowStep.Key.ascending(numbered.values().getLast());
+            return new Result(
+                    numbered.relation().withOrder(ImpliedOrder.written(List.of(number))),
+                    numbered.fields().subList(0, columns.size() - 1));
         }
         Result plain = Result.of(binding, plan(binding, sources, columns));
         return rows.size() == 1 || !targets.isEmpty() ? plain : inOrder(values, plain, sources, columns);
@@ -105,11 +119,13 @@ final class ValuesBinder {
     private static Result inOrder(
             ValuesList values, Result plain, List<Relation> sources, List<List<Expression>> columns) {
         Binding binding = plain.relation().binding();
-        columns.add(IntStream.range(0, sources.size())
-                .<Expression>mapToObj(Literals::bigint)
-                .toList());
+        columns.add(numbers(sources.size()));
         return binding.naturalOrders()
                 .of(values, plain, () -> Result.of(binding, plan(binding, sources, columns)), false);
+    }
+
+    private static List<Expression> numbers(int count) {
+        return IntStream.range(0, count).<Expression>mapToObj(Literals::bigint).toList();
     }
 
     /** Rows of constants are listed together. Any other row is a branch of a union. */

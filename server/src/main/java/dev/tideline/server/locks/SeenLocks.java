@@ -1,0 +1,48 @@
+package dev.tideline.server.locks;
+
+import dev.tideline.catalog.state.CatalogLock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One version of the catalog's locks, indexed once for all of a node's sessions. Immutable. */
+final class SeenLocks {
+    private final List<CatalogLock> all;
+    private final Map<Long, CatalogLock> byId = new HashMap<>();
+    private final Map<Long, List<CatalogLock>> stoppingWrites = new HashMap<>();
+
+    SeenLocks(List<CatalogLock> all) {
+        this.all = all;
+        for (CatalogLock lock : all) {
+            byId.put(lock.id(), lock);
+            if (lock.stopsWritesTo(lock.key())) {
+                stoppingWrites
+                        .computeIfAbsent(lock.key(), _ -> new ArrayList<>())
+                        .add(lock);
+            }
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // To compare them would cost as much as to index them.
+    boolean areOf(List<CatalogLock> locks) {
+        return all == locks;
+    }
+
+    boolean has(long id) {
+        return byId.containsKey(id);
+    }
+
+    boolean isGranted(long id) {
+        return byId.get(id) instanceof CatalogLock lock && lock.isGranted();
+    }
+
+    boolean isWaiting(long id) {
+        return has(id) && !isGranted(id);
+    }
+
+    boolean stopWrite(long table, long session, long clockMillis) {
+        return stoppingWrites.getOrDefault(table, List.of()).stream()
+                .anyMatch(lock -> lock.session() != session && lock.untilMillis() >= clockMillis);
+    }
+}
