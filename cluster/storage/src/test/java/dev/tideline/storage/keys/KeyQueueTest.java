@@ -51,6 +51,26 @@ class KeyQueueTest {
         assertEquals(List.of(1, 4, 2, 3), granted);
     }
 
+    @Test
+    void aKeyLapsesThoughItsHolderGoesOnTakingOthers() {
+        request(1, false, 1);
+        request(2, false, 1);
+        queue.request(owner(1), new long[] {1, 2}, false, () -> {}, KeyQueue.KEYS_NANOS);
+        request(3, false, 2);
+        queue.expire(_ -> true, KeyQueue.KEYS_NANOS + 1);
+        assertEquals(List.of(1, 2), granted);
+    }
+
+    @Test
+    void aGroupWaitsForACommitButNotForABlock() {
+        request(1, false, 1);
+        request(2, true, 2);
+        queue.requestTurn(owner(3), new long[] {1, 9}, () -> granted.add(3), () -> granted.add(-3), 0);
+        queue.requestTurn(owner(4), new long[] {2, 9}, () -> granted.add(4), () -> granted.add(-4), 0);
+        queue.release(owner(2), 0);
+        assertEquals(List.of(1, 2, -3, 4), granted);
+    }
+
     private void request(int node, boolean wantsTurn, long... keys) {
         queue.request(owner(node), keys, wantsTurn, () -> granted.add(node), 0);
     }

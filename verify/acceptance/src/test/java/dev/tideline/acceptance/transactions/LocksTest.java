@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
+import java.util.ArrayList;
 
 /** LOCK TABLE and advisory locks, between sessions on different nodes. */
 class LocksTest {
@@ -116,6 +117,32 @@ class LocksTest {
             assertFails("40001", () -> run(paused, "COMMIT"));
         }
         assertThat(cluster.query(0, "TABLE idle UNION ALL TABLE paused")).containsExactly("2", "2");
+    }
+
+    @Test
+    void aSessionThatHasLostItsAdvisoryLockDropsNothing() throws Exception {
+        List<WireSession> sessions = new ArrayList<>();
+        for (int key = 100; key < 120; key++) {
+            sessions.add(new WireSession(cluster.url(4)));
+            sessions.getLast().query("SELECT pg_advisory_lock(%d); CREATE TABLE rates_%1$d (n int)".formatted(key));
+        }
+        try (Connection rival = cluster.connect(0)) {
+            cluster.pause(4);
+            try {
+                for (int key = 100; key < 120; key++) {
+                    sessions.get(key - 100).post('Q', "DROP TABLE rates_" + key + "\0");
+                    run(rival, "SELECT pg_advisory_lock(" + key + ")");
+                }
+            } finally {
+                cluster.resume(4);
+            }
+            for (WireSession session : sessions) {
+                try (session) {
+                    assertThat(session.awaitReady()).startsWith("error");
+                }
+            }
+        }
+        assertThat(cluster.query(0, "SELECT count(*) FROM pg_tables WHERE tablename LIKE 'rates%'")).containsExactly("20");
     }
 
     @Test

@@ -18,10 +18,12 @@ import java.util.stream.Stream;
 /** A client that hides nothing: it writes down tags, rows, the codes of errors and warnings, and each ReadyForQuery. */
 public final class WireSession implements AutoCloseable {
     private static final int PROTOCOL_3 = 3 << 16;
+    private static final int BYTES_AFTER_A_NAME = 18;
 
     private final Socket socket;
     private final DataInputStream in;
     private final ByteArrayOutputStream unsent = new ByteArrayOutputStream();
+    private List<String> lastColumns = List.of();
 
     /** @param settings names and values, to send at the start */
     public WireSession(String url, String... settings) throws IOException {
@@ -156,11 +158,29 @@ public final class WireSession implements AutoCloseable {
                         heard.add("warning " + code(text));
                     }
                 }
+                case 'T' -> lastColumns = columns(body);
                 case 'Z' -> heard.add(text);
                 default -> {}
             }
         }
         return String.join(", ", heard);
+    }
+
+    /** The names in the latest RowDescription. */
+    List<String> lastColumns() {
+        return lastColumns;
+    }
+
+    private static List<String> columns(byte[] description) {
+        List<String> names = new ArrayList<>();
+        for (int start = 2, end = 2; end < description.length; end++) {
+            if (description[end] == 0) {
+                names.add(new String(description, start, end - start, UTF_8));
+                end += BYTES_AFTER_A_NAME;
+                start = end + 1;
+            }
+        }
+        return names;
     }
 
     private static String code(String fields) {

@@ -1,0 +1,303 @@
+package dev.tideline.acceptance.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.TestCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What every way of writing owes its client: locks, keys, the order of its rows, and the columns that it was told of. */
+@Timeout(value = 200, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WriteDoorTest {
+    @AutoClose
+    private static final TestCluster cluster = TestCluster.start(1);
+
+    @AutoClose
+    private WireSession one;
+
+    @AutoClose
+    private WireSession other;
+
+    @BeforeEach
+    void connect() throws IOException {
+        one = new WireSession(cluster.url(0));
+        other = new WireSession(cluster.url(0));
+    }
+
+    @Test
+    void rowsThatWorkersStoreComeAfterThoseThatWait() throws IOException {
+        ok(one, "CREATE TABLE slots (a int, b int, PRIMARY KEY (a, b))");
+        for (String clause : List.of("", " ON CONFLICT DO NOTHING")) {
+            ok(one, "BEGIN; INSERT INTO slots VALUES (7, 7)" + clause);
+            assertThat(one.query("INSERT INTO slots SELECT * FROM generate_series(1, 1000) a, generate_series(1, 1000) b"))
+                    .isEqualTo("error 23505, E");
+            ok(one, "ROLLBACK");
+        }
+    }
+
+    @Test
+    void aKeyIsEnforcedAfterItsColumnWasRolledBackAndMadeAgain() throws IOException {
+        ok(one, "CREATE TABLE prices (sku int); INSERT INTO prices VALUES (1), (2)");
+        String migrate = "ALTER TABLE prices ADD region %s DEFAULT %s, ADD UNIQUE (sku, region); INSERT INTO prices VALUES (3)";
+        ok(one, "BEGIN; " + migrate.formatted("text", "'eu'") + "; SELECT * FROM prices; ROLLBACK");
+        ok(one, "BEGIN; SAVEPOINT s; " + migrate.formatted("int", "1") + "; SELECT * FROM prices; ROLLBACK TO s");
+        ok(one, migrate.formatted("text", "'EU'") + "; COMMIT");
+        assertThat(one.query("INSERT INTO prices VALUES (2, 'EU')")).isEqualTo("error 23505, I");
+    }
+
+    @Test
+    void aDuplicateIsReportedBeforeAnythingElseRuns() throws IOException {
+        ok(one, "CREATE TABLE depots (id int PRIMARY KEY); INSERT INTO depots VALUES (1)");
+        for (String next : List.of("ROLLBACK", "ROLLBACK TO s", "SET application_name = 'x'", "SHOW ALL", "PREPARE p AS SELECT 1")) {
+            assertThat(one.query("BEGIN; SAVEPOINT s; INSERT INTO depots VALUES (1); " + next)).endsWith("error 23505, E");
+            ok(one, "ROLLBACK");
+        }
+        ok(one, "BEGIN");
+        one.bind("", "INSERT INTO depots VALUES (1)");
+        one.send('E', "\0\0\0\0\0");
+        one.send('P', "\0SELECT 1\0\0\0");
+        assertThat(one.batch()).endsWith("error 23505, E");
+    }
+
+    @Test
+    void anInsertWaitsForALockBeforeItReads() throws Exception {
+        ok(one, "CREATE TABLE numbered (id int); INSERT INTO numbered VALUES (1)");
+        for (String begin : List.of("", "BEGIN; ")) {
+            ok(one, "BEGIN; LOCK numbered; INSERT INTO numbered SELECT max(id) + 1 FROM numbered");
+            start(other, begin + "INSERT INTO numbered SELECT max(id) + 1 FROM numbered");
+            ok(one, "COMMIT");
+            assertThat(other.awaitReady()).doesNotContain("error");
+            other.query("COMMIT");
+        }
+        assertThat(cluster.query(0, "SELECT id FROM numbered ORDER BY 1")).containsExactly("1", "2", "3", "4", "5");
+    }
+
+    @Test
+    void aLockWaitsForAnOpenWriteOrElseThatIsRefused() throws Exception {
+        String ifAbsent = "INSERT INTO invoices SELECT %d WHERE NOT EXISTS (SELECT FROM invoices WHERE id = %1$d)";
+        ok(one, "CREATE TABLE invoices (id int)");
+        ok(one, "BEGIN; INSERT INTO invoices VALUES (1)");
+        ok(other, "BEGIN; LOCK invoices; " + ifAbsent.formatted(1) + "; COMMIT");
+        assertThat(one.query("COMMIT")).isEqualTo("error 40001, I");
+        for (String write : List.of(ifAbsent.formatted(2), "INSERT INTO invoices VALUES (3)", "DELETE FROM invoices WHERE id = 9")) {
+            ok(one, "BEGIN; " + write);
+            assertThat(other.query("BEGIN; LOCK invoices NOWAIT")).endsWith("error 55P03, E");
+            ok(other, "ROLLBACK");
+            ok(one, "COMMIT");
+        }
+        ok(other, "BEGIN; LOCK invoices NOWAIT; COMMIT");
+        assertThat(cluster.query(0, "SELECT id FROM invoices ORDER BY 1")).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void aLoneWriteRunsAgainIfALockCameAndWentMeanwhile() throws Exception {
+        String next = "INSERT INTO tickets SELECT coalesce(max(id), 0) + 1 FROM tickets";
+        ok(one, "CREATE TABLE tickets (id int)");
+        inParallel(2, (client, session) -> {
+            for (int round = 0; round < 30; round++) {
+                ok(session, client == 0 ? next : "BEGIN; LOCK tickets; " + next + "; COMMIT");
+            }
+        });
+        assertThat(cluster.query(0, "SELECT count(*), count(DISTINCT id) FROM tickets")).containsExactly("60|60");
+    }
+
+    @Test
+    void aWaitEndsWithItsClient() throws Exception {
+        ok(one, "CREATE TABLE charges (cents int)");
+        ok(one, "BEGIN; LOCK charges; SELECT pg_advisory_xact_lock(1)");
+        for (String waiting : List.of("INSERT INTO charges VALUES (100)", "SELECT pg_advisory_lock(1) AS again")) {
+            try (WireSession leaver = new WireSession(cluster.url(0))) {
+                start(leaver, waiting);
+            }
+            while (isRunning(waiting)) {
+                ok(one, "SELECT 1");
+            }
+        }
+        ok(one, "COMMIT");
+        assertThat(cluster.query(0, "TABLE charges")).isEmpty();
+    }
+
+    @Test
+    void rowsKeepTheirOrderWhateverIsJoinedToThem() throws IOException {
+        ok(one, """
+                CREATE TABLE allowed AS SELECT g AS region FROM generate_series(1, 4) g;
+                CREATE TABLE shipments (id serial PRIMARY KEY, region int, n int);
+                CREATE USER orderly IN ROLE reader; GRANT ALL ON shipments TO orderly;
+                ALTER TABLE shipments ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own ON shipments USING (region IN (SELECT region FROM allowed))""");
+        String listed = "VALUES (3, 1), (1, 2), (4, (SELECT min(region) + 2 FROM allowed)), (2, 4), (3, 5), (1, 6)";
+        for (String role : List.of("orderly", "NONE")) {
+            for (String rows : List.of(
+                    listed,
+                    "SELECT r, n FROM (" + listed + ") v (r, n) ORDER BY n",
+                    "SELECT 4 - n % 4, n FROM generate_series(1, 6) n")) {
+                ok(one, "BEGIN; SET LOCAL ROLE " + role);
+                for (String ending : List.of("", " ON CONFLICT DO NOTHING")) {
+                    assertThat(one.query("INSERT INTO shipments (region, n) " + rows + ending + " RETURNING n"))
+                            .isEqualTo("(1), (2), (3), (4), (5), (6), INSERT 0 6, T");
+                }
+                ok(one, "INSERT INTO shipments (region, n) " + rows);
+                assertThat(one.query("SELECT string_agg(n::text, '' ORDER BY id) FROM shipments"))
+                        .startsWith("(" + "123456".repeat(3) + ")");
+                assertThat(one.query("INSERT INTO shipments VALUES (-1, 4, 1), (-1, 1, 2), (-1, 2, 3) ON CONFLICT DO NOTHING RETURNING n"))
+                        .startsWith("(1),");
+                ok(one, "ROLLBACK");
+            }
+        }
+    }
+
+    @Test
+    void aTrailingIdentityIsDrawnWhateverTheQueryLooksLike() throws IOException {
+        ok(one, "CREATE TABLE notes (note text, id int GENERATED ALWAYS AS IDENTITY)");
+        assertThat(one.query("INSERT INTO notes SELECT 'a' RETURNING note, id > 0")).startsWith("(a|t)");
+        assertThat(one.query("INSERT INTO notes SELECT * FROM notes RETURNING id")).startsWith("error 428C9");
+    }
+
+    @Test
+    void aWriteNeverReturnsOtherColumnsThanItsClientWasTold() throws Exception {
+        String migrate = "ALTER TABLE accounts DROP legacy, ADD flag int DEFAULT 0";
+        for (String write : List.of(
+                "INSERT INTO accounts (paid) VALUES (10) RETURNING *",
+                "INSERT INTO accounts (paid) VALUES (10) ON CONFLICT DO NOTHING RETURNING *",
+                "UPDATE accounts SET paid = 10 RETURNING *")) {
+            String make = "DROP TABLE IF EXISTS accounts; CREATE TABLE accounts AS SELECT 7 AS legacy, 5 AS paid";
+            ok(one, make);
+            ok(other, "DEALLOCATE ALL; PREPARE kept AS " + write);
+            ok(one, migrate);
+            other.send('B', "\0kept\0\0\0\0\0\0\0");
+            other.send('E', "\0\0\0\0\0");
+            assertThat(other.batch()).isEqualTo("error 0A000, I");
+
+            ok(one, make);
+            ok(one, "BEGIN; LOCK accounts");
+            start(other, "EXECUTE kept");
+            ok(one, migrate + "; COMMIT");
+            assertThat(other.awaitReady()).isEqualTo("error 0A000, I");
+            assertThat(cluster.query(0, "SELECT paid FROM accounts")).containsExactly("5");
+
+            ok(one, make);
+            ok(one, "BEGIN; LOCK accounts");
+            start(other, write);
+            ok(one, migrate + "; COMMIT");
+            assertThat(other.readUntil('T')).isEmpty();
+            assertThat(other.lastColumns()).containsExactly("paid", "flag");
+            assertThat(other.awaitReady()).startsWith("(10|0)");
+        }
+    }
+
+    @Test
+    void aCallBesideAStarGetsItsOwnArguments() throws Exception {
+        ok(one, "CREATE TABLE jobs AS SELECT 21 AS id, 50 AS priority, 'wash' AS task");
+        assertThat(one.query("SELECT *, pg_try_advisory_lock(id), jobs.*, pg_try_advisory_lock(0, id + 1), id FROM jobs"))
+                .startsWith("(21|50|wash|t|21|50|wash|t|21)");
+        assertThat(cluster.query(0, "SELECT objid FROM pg_locks WHERE objid IN (21, 22, 50) ORDER BY 1")).containsExactly("21", "22");
+    }
+
+    @Test
+    void nothingTakesEffectBeforeItsExecute() throws IOException {
+        ok(one, "BEGIN");
+        one.bind("lock", "SELECT pg_advisory_lock(31)");
+        one.send('D', "Plock\0");
+        assertThat(one.batch()).isEqualTo("T");
+        assertThat(other.query("SELECT pg_try_advisory_xact_lock(31)")).startsWith("(t)");
+        one.fetchOne("lock");
+        assertThat(other.query("SELECT pg_try_advisory_xact_lock(31)")).startsWith("(f)");
+    }
+
+    @Test
+    void aSubscriptionHearsEveryUpsertOfOneRow() throws Exception {
+        for (String keys : List.of("PRIMARY KEY (a)", "UNIQUE (a), UNIQUE (b)")) {
+            ok(one, "DROP TABLE IF EXISTS readings; CREATE TABLE readings (a int, b int, n int, " + keys + ")");
+            ok(one, "INSERT INTO readings VALUES (0, 0, 0)");
+            try (WireSession subscriber = new WireSession(cluster.url(0))) {
+                String subscribe = "SUBSCRIBE SELECT n FROM readings FROM NOW";
+                subscriber.post('Q', subscribe + "\0");
+                subscriber.readUntil('T');
+                inParallel(6, (client, session) -> {
+                    String row = keys.startsWith("UNIQUE") && client % 2 == 0
+                            ? "(NULL, 0, %d) ON CONFLICT (b)"
+                            : "(0, NULL, %d) ON CONFLICT (a)";
+                    for (int round = 1; round <= 15; round++) {
+                        ok(session, "INSERT INTO readings VALUES " + row.formatted(15 * client + round) + " DO UPDATE SET n = excluded.n");
+                    }
+                });
+                ok(one, "INSERT INTO readings VALUES (1, 1, -1)");
+                List<String> heard = new ArrayList<>();
+                while (!heard.contains("(-1)")) {
+                    heard.add(subscriber.readUntil('D'));
+                }
+                // The rows of commits that it reads together may come in any order, so one more marks the end.
+                ok(one, "INSERT INTO readings VALUES (2, 2, -2)");
+                while (!heard.contains("(-2)")) {
+                    heard.add(subscriber.readUntil('D'));
+                }
+                assertThat(heard).doesNotHaveDuplicates().hasSize(92);
+            }
+        }
+    }
+
+    @Test
+    void aLoadThatIsStagedUnderAKeyCanBeRepeated() throws Exception {
+        ok(one, "CREATE TABLE loaded (id int)");
+        for (String begin : List.of("", "", "BEGIN; ")) {
+            try (WireSession loader = new WireSession(cluster.url(0))) {
+                ok(loader, begin + "SET tideline.load_id = 'staged'");
+                ok(loader, "CREATE TEMP TABLE stage (id int PRIMARY KEY)");
+                ok(loader, "INSERT INTO stage VALUES (1), (1), (2) ON CONFLICT DO NOTHING");
+                ok(loader, "INSERT INTO loaded TABLE stage");
+                ok(loader, "COMMIT");
+            }
+        }
+        assertThat(cluster.query(0, "SELECT count(*) FROM loaded")).containsExactly("2");
+    }
+
+    private interface Client {
+        void run(int number, WireSession session) throws IOException;
+    }
+
+    private static void inParallel(int clients, Client client) throws Exception {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            for (Future<Void> done : threads.invokeAll(IntStream.range(0, clients)
+                    .<Callable<Void>>mapToObj(number -> () -> {
+                        try (WireSession session = new WireSession(cluster.url(0))) {
+                            client.run(number, session);
+                        }
+                        return null;
+                    })
+                    .collect(Collectors.toList()))) {
+                done.get();
+            }
+        }
+    }
+
+    /** Sends a statement that must wait. No result depends on the pause, which only lets a faulty one get further. */
+    private static void start(WireSession session, String sql) throws IOException, SQLException {
+        session.post('Q', sql + "\0");
+        for (int look = 0; look < 50 && !isRunning(sql); look++) {
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
+        LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+    }
+
+    private static boolean isRunning(String sql) throws SQLException {
+        return cluster.query(0, "SELECT query FROM pg_stat_activity WHERE state = 'active'").contains(sql);
+    }
+
+    private static void ok(WireSession session, String sql) throws IOException {
+        assertThat(session.query(sql)).as(sql).doesNotContain("error");
+    }
+}
