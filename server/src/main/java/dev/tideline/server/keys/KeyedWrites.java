@@ -20,6 +20,7 @@ import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.WriteSet;
 import dev.tideline.storage.keys.KeyLocks;
 import java.util.HashMap;
+import dev.tideline.storage.keys.RowAllowance;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +32,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.Objects;
 
@@ -87,14 +87,7 @@ public final class KeyedWrites implements AutoCloseable {
     public void noteRows(Table table, Batch rows) {
         if (!table.keys().isEmpty()) {
             requireNoneWaiting(table);
-            Batch stored = RowChecks.admit(table, rows);
-            keysOf(table)
-                    .addUnchecked(
-                            keysOf(table).areMany()
-                                    ? List.of()
-                                    : IntStream.range(0, rows.size())
-                                            .mapToObj(stored::row)
-                                            .toList());
+            keysOf(table).addUnchecked(RowChecks.admit(table, rows));
         }
     }
 
@@ -145,6 +138,8 @@ public final class KeyedWrites implements AutoCloseable {
             waiting.forEach((table, rows) -> hold(table, rows.hashesToTell()));
             try (KeyedSnapshot.Whole snapshot = snapshots.take(false, caller)) {
                 reportingDuplicates(snapshot, () -> check(snapshot));
+            } catch (RowAllowance.Exceeded _) {
+                flush();
             }
         }
     }
@@ -156,21 +151,35 @@ public final class KeyedWrites implements AutoCloseable {
             return;
         }
         waiting.forEach((table, rows) -> hold(table, rows.hasUpserts() ? rows.hashes() : NO_KEYS));
+        for (WaitingInserts rows : waiting.values()) {
+            try {
+                writeForGood(rows);
+            } catch (RowAllowance.Exceeded _) {
+                new InsertParts(rows, part -> intoSegments(part.table(), () -> writeForGood(part))).write();
+            }
+        }
+        waiting.clear();
+    }
+
+    private void writeForGood(WaitingInserts rows) {
         changes.prepareToDelete();
         try (KeyedSnapshot.Whole snapshot = snapshots.take(false, caller)) {
             reportingDuplicates(snapshot, () -> {
                 checkWritten(snapshot, WrittenKeys::checkLatest);
-                waiting.values().forEach(rows -> write(rows, snapshot, true));
+                write(rows, snapshot, true);
             });
         }
-        waiting.clear();
         changes.rememberDeletedRows();
     }
 
     /** Flushes, and returns the segments that hold those of this table's waiting rows that are written. */
     public List<Long> flushIntoSegments(Table table) {
+        return intoSegments(table, this::flush);
+    }
+
+    private List<Long> intoSegments(Table table, Runnable writing) {
         changes.stage(_ -> true);
-        flush();
+        writing.run();
         CatalogState committed = catalog.local();
         Set<Long> before = segmentsOf(table, committed).collect(Collectors.toSet());
         changes.stage(_ -> true);
@@ -212,7 +221,14 @@ public final class KeyedWrites implements AutoCloseable {
         long startNanos = System.nanoTime();
         Supplier<Outcome> attempt = written.isEmpty() ? this::submit : prepareTurns();
         while (true) {
-            Outcome outcome = attempt.get();
+            Outcome outcome;
+            try {
+                outcome = attempt.get();
+            } catch (RowAllowance.Exceeded _) {
+                flush();
+                attempt = prepareTurns();
+                continue;
+            }
             if (!isRefused(outcome, SqlState.LOCK_NOT_AVAILABLE)) {
                 return outcome;
             }
@@ -300,7 +316,6 @@ public final class KeyedWrites implements AutoCloseable {
         if (caller.settings().repeatableRead()) {
             flush();
         }
-        WriteSet.Mark mark = changes.markBeforeCommit();
         List<Long> large = written.entrySet().stream()
                 .filter(table -> table.getValue().areMany() && !Objects.requireNonNull(shapes.get(table.getKey())).keys().isEmpty())
                 .map(Map.Entry::getKey)
@@ -308,6 +323,7 @@ public final class KeyedWrites implements AutoCloseable {
         if (!large.isEmpty()) {
             check();
         }
+        WriteSet.Mark mark = changes.markBeforeCommit();
         return () -> {
             for (int attempt = 1; ; attempt++) {
                 // Its check takes longer than a turn, so it would lose to a steady feed every time.
@@ -315,7 +331,15 @@ public final class KeyedWrites implements AutoCloseable {
                     locks.close();
                     caller.settings().locks().lockTable(table);
                 });
-                Optional<Outcome> outcome = tryCommit(attempt < MOST_ATTEMPTS);
+                Optional<Outcome> outcome;
+                try {
+                    outcome = tryCommit(attempt < MOST_ATTEMPTS);
+                } catch (RowAllowance.Exceeded tooLarge) {
+                    // Writing them in parts takes longer than a turn.
+                    changes.rollBackTo(mark);
+                    locks.close();
+                    throw tooLarge;
+                }
                 if (outcome.isEmpty() || isRefused(outcome.get(), SqlState.LOCK_NOT_AVAILABLE)) {
                     changes.rollBackTo(mark);
                 }
@@ -425,7 +449,7 @@ public final class KeyedWrites implements AutoCloseable {
         KeyResolution resolution = rows.resolveAll(content);
         if (caller.settings().repeatableRead() && rows.hasUpserts()) {
             try (KeyedSnapshot.Whole latest = snapshots.take(true, caller)) {
-                rows.requireSameCountsIn(tableOf(rows, latest));
+                LaterRows.of(table, snapshot, latest).ifPresent(later -> rows.requireSameCountsIn(later.with(content)));
             }
         }
         List<DeletedRows> replaced = resolution.replacedRows();
@@ -461,7 +485,12 @@ public final class KeyedWrites implements AutoCloseable {
                 changes.claim(caller.loadIdOfCommit(), caller.login().id())
                         .ifPresent(snapshot.committed()::requireFreeOfOldest);
             }
-            String message = duplicate.getMessage() + (snapshot.showsRowsOf(duplicate.table) ? duplicate.detail : "");
+            if (caller.settings().repeatableRead()) {
+                try (KeyedSnapshot.Whole latest = snapshots.take(true, caller)) {
+                    LaterRows.of(duplicate.table, snapshot, latest).ifPresent(later -> later.requireKept(duplicate));
+                }
+            }
+            String message = duplicate.getMessage() + (snapshot.showsRowsOf(duplicate.table.id()) ? duplicate.detail : "");
             throw caller.loadIdOfCommit().isEmpty()
                     ? new SqlException(SqlState.UNIQUE_VIOLATION, message)
                     : new SqlException(SqlState.INTEGRITY_VIOLATION, message + " Nothing was saved under the load id.");

@@ -265,6 +265,33 @@ class WriteDoorTest {
         assertThat(cluster.query(0, "SELECT count(*) FROM loaded")).containsExactly("2");
     }
 
+    @Test
+    void underRepeatableReadAKeyThatIsGoneIsNoDuplicate() throws IOException {
+        ok(one, "CREATE TABLE gone (id int PRIMARY KEY); INSERT INTO gone VALUES (1), (2)");
+        ok(one, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE gone; SAVEPOINT s");
+        ok(other, "DELETE FROM gone WHERE id = 1");
+        assertThat(one.query("INSERT INTO gone VALUES (2)")).isEqualTo("error 23505, E");
+        assertThat(one.query("ROLLBACK TO s; INSERT INTO gone VALUES (1)")).endsWith("error 40001, E");
+    }
+
+    @Test
+    void upkeepIsNoRivalOfARepeatableReadBlock() throws Exception {
+        ok(one, "CREATE TABLE stock (k int PRIMARY KEY, v int)");
+        for (int key = 1; key <= 30; key++) {
+            ok(one, "INSERT INTO stock VALUES (" + key + ", 0)");
+        }
+        ok(one, "BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE stock SET v = 1 WHERE k = 30");
+        String segments = "SELECT segment FROM system.replicas WHERE table_name = 'stock'";
+        List<String> before = cluster.query(0, segments);
+        for (int key = -1; cluster.query(0, segments).stream().anyMatch(before::contains); key--) {
+            ok(other, "INSERT INTO stock VALUES (" + key + ", 0)");
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+        }
+        ok(one, "INSERT INTO stock VALUES (2, 5), (30, 6) ON CONFLICT (k) DO UPDATE SET v = excluded.v WHERE stock.v < 2");
+        ok(one, "LOCK stock");
+        assertThat(one.query("SELECT sum(v) FROM stock; COMMIT")).isEqualTo("(11), SELECT 1, COMMIT, I");
+    }
+
     private interface Client {
         void run(int number, WireSession session) throws IOException;
     }
