@@ -264,7 +264,9 @@ public final class Gateway implements Database {
         public long tableToLock(String name, CatalogLock.Mode mode, Caller caller) {
             Rights rights = AccessControl.toRead(caller);
             // A look at a later state would move a REPEATABLE READ block's deletes out of its own snapshot.
-            try (StatementSnapshot view = changes.tablesWritten().isEmpty() ? snapshots.latest(caller, rights) : snapshots.next(caller, rights)) {
+            try (StatementSnapshot view = changes.tablesWritten().isEmpty()
+                    ? snapshots.latest(caller, rights)
+                    : snapshots.next(caller, rights)) {
                 CatalogObject table = view.names().existing(name);
                 Permissions permissions = view.names().viewer().permissions();
                 if (table.kind() != CatalogObject.Kind.TABLE) {

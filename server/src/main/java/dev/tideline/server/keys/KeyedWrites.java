@@ -19,10 +19,11 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.WriteSet;
 import dev.tideline.storage.keys.KeyLocks;
-import java.util.HashMap;
 import dev.tideline.storage.keys.RowAllowance;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,7 +34,6 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.Objects;
 
 /**
  * What a transaction writes to tables with keys. Small inserts and upserts wait in memory, and are resolved at the commit, in the
@@ -317,7 +317,10 @@ public final class KeyedWrites implements AutoCloseable {
             flush();
         }
         List<Long> large = written.entrySet().stream()
-                .filter(table -> table.getValue().areMany() && !Objects.requireNonNull(shapes.get(table.getKey())).keys().isEmpty())
+                .filter(table -> table.getValue().areMany()
+                        && !Objects.requireNonNull(shapes.get(table.getKey()))
+                                .keys()
+                                .isEmpty())
                 .map(Map.Entry::getKey)
                 .toList();
         if (!large.isEmpty()) {
@@ -490,7 +493,8 @@ public final class KeyedWrites implements AutoCloseable {
                     LaterRows.of(duplicate.table, snapshot, latest).ifPresent(later -> later.requireKept(duplicate));
                 }
             }
-            String message = duplicate.getMessage() + (snapshot.showsRowsOf(duplicate.table.id()) ? duplicate.detail : "");
+            String message =
+                    duplicate.getMessage() + (snapshot.showsRowsOf(duplicate.table.id()) ? duplicate.detail : "");
             throw caller.loadIdOfCommit().isEmpty()
                     ? new SqlException(SqlState.UNIQUE_VIOLATION, message)
                     : new SqlException(SqlState.INTEGRITY_VIOLATION, message + " Nothing was saved under the load id.");

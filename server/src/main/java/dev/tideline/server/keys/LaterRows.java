@@ -25,7 +25,8 @@ record LaterRows(Table table, KeyedSnapshot then, KeyedSnapshot now) {
     static Optional<LaterRows> of(Table table, KeyedSnapshot.Whole snapshot, KeyedSnapshot.Whole latest) {
         return snapshot.committedTable(table.id())
                 .flatMap(then -> latest.committedTable(table.id()).map(now -> new LaterRows(table, then, now)))
-                .filter(later -> !Premise.SameRows.of(later.then.content()).equals(Premise.SameRows.of(later.now.content())));
+                .filter(later ->
+                        !Premise.SameRows.of(later.then.content()).equals(Premise.SameRows.of(later.now.content())));
     }
 
     /** Finds the latest rows, except for the keys that the block has written itself. */
@@ -56,7 +57,8 @@ record LaterRows(Table table, KeyedSnapshot then, KeyedSnapshot now) {
     }
 
     private boolean hasSameColumns() {
-        return table.columns().equals(then.table().columns()) && table.columns().equals(now.table().columns());
+        return table.columns().equals(then.table().columns())
+                && table.columns().equals(now.table().columns());
     }
 
     private boolean has(KeyedSnapshot rows, DuplicateKey duplicate) {
@@ -64,7 +66,8 @@ record LaterRows(Table table, KeyedSnapshot then, KeyedSnapshot now) {
         List<Integer> inOrder = Plans.positions(0, columns.size());
         Batch key = KeyValues.toBatch(table, columns, List.of(duplicate.key));
         return rows.find(columns, key, columns, new RowAllowance()).stream()
-                .anyMatch(row -> Objects.equals(KeyValues.of(inOrder, row.values()), KeyValues.of(inOrder, key.row(0))));
+                .anyMatch(
+                        row -> Objects.equals(KeyValues.of(inOrder, row.values()), KeyValues.of(inOrder, key.row(0))));
     }
 
     private static Stream<StoredRow> without(List<StoredRow> rows, List<StoredRow> others) {

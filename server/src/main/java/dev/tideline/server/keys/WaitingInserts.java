@@ -153,7 +153,8 @@ public final class WaitingInserts {
      * way of a key that an update has kept or changed.
      */
     boolean mayHideRowsOfOtherKeys(long addedRows) {
-        List<Integer> key = table.keys().stream().flatMap(own -> own.columns().stream()).toList();
+        List<Integer> key =
+                table.keys().stream().flatMap(own -> own.columns().stream()).toList();
         return entries.stream().mapToLong(entry -> entry.result.count()).sum() > addedRows
                 && (table.keys().size() > 1
                         || entries.stream()

@@ -27,20 +27,34 @@ class LockRulesTest {
         for (int step = 0; step < 30_000; step++) {
             clock += random.nextInt(10) == 0 ? random.nextInt(5000) : 0;
             if (plain.isEmpty() || random.nextInt(5) < 3) {
-                CatalogLock lock = lock(random.nextInt(8), Kind.TABLE, random.nextInt(3), Mode.values()[random.nextInt(3)], 1, random.nextInt(4) == 0);
+                CatalogLock lock = lock(
+                        random.nextInt(8),
+                        Kind.TABLE,
+                        random.nextInt(3),
+                        Mode.values()[random.nextInt(3)],
+                        1,
+                        random.nextInt(4) == 0);
                 boolean waits = random.nextInt(4) > 0;
                 List<CatalogLock> after = new ArrayList<>(plain);
                 after.add(lock.with(false, clock));
                 settle(after);
                 String expected = after.getLast().isGranted()
                         ? ""
-                        : !waits ? "55P03" : awaited(after, after.getLast(), new HashSet<>()).contains(lock.session()) ? "40P01" : "";
+                        : !waits
+                                ? "55P03"
+                                : awaited(after, after.getLast(), new HashSet<>())
+                                                .contains(lock.session())
+                                        ? "40P01"
+                                        : "";
                 assertThat(apply(new Command.TakeLock(lock, waits))).isEqualTo(expected);
                 plain = expected.isEmpty() ? after : plain;
                 seen.add(expected);
             } else {
                 long released = plain.get(random.nextInt(plain.size())).id();
-                List<Long> renewed = plain.stream().map(CatalogLock::id).filter(_ -> random.nextInt(3) == 0).toList();
+                List<Long> renewed = plain.stream()
+                        .map(CatalogLock::id)
+                        .filter(_ -> random.nextInt(3) == 0)
+                        .toList();
                 plain.removeIf(lock -> lock.id() == released);
                 plain.replaceAll(lock -> renewed.contains(lock.id()) ? lock.with(lock.isGranted(), clock) : lock);
                 settle(plain);
@@ -55,7 +69,8 @@ class LockRulesTest {
     @Test
     void thousandsCanWaitForOneLock() {
         for (int session = 0; session < 2000; session++) {
-            assertThat(take(session, Kind.ADVISORY, 1 + session, 1) + take(session, Kind.ADVISORY, 0, 1)).isEmpty();
+            assertThat(take(session, Kind.ADVISORY, 1 + session, 1) + take(session, Kind.ADVISORY, 0, 1))
+                    .isEmpty();
         }
         assertThat(take(0, Kind.ADVISORY, 2000, 1)).isEqualTo(SqlState.DEADLOCK.code());
     }
@@ -83,7 +98,8 @@ class LockRulesTest {
 
     private void settle(List<CatalogLock> locks) {
         locks.removeIf(lock -> clock - lock.untilMillis() > (lock.isGranted() ? 3_600_000 : 0));
-        for (CatalogLock waiter : locks.stream().filter(lock -> !lock.isGranted()).toList()) {
+        for (CatalogLock waiter :
+                locks.stream().filter(lock -> !lock.isGranted()).toList()) {
             List<CatalogLock> blockers = blockers(locks, waiter);
             if (blockers.stream().allMatch(lock -> lock.untilMillis() < clock)) {
                 locks.removeAll(blockers);
@@ -93,11 +109,13 @@ class LockRulesTest {
     }
 
     private static List<CatalogLock> blockers(List<CatalogLock> locks, CatalogLock waiter) {
-        List<CatalogLock> queue = locks.stream().filter(lock -> lock.key() == waiter.key()).toList();
+        List<CatalogLock> queue =
+                locks.stream().filter(lock -> lock.key() == waiter.key()).toList();
         boolean goesFirst = queue.stream().anyMatch(lock -> lock.isGranted() && lock.session() == waiter.session());
         return queue.stream()
                 .filter(lock -> lock.isGranted() || (!goesFirst && queue.indexOf(lock) < queue.indexOf(waiter)))
-                .filter(lock -> lock.session() != waiter.session() && lock.claim().conflictsWith(waiter.claim()))
+                .filter(lock ->
+                        lock.session() != waiter.session() && lock.claim().conflictsWith(waiter.claim()))
                 .toList();
     }
 
@@ -124,6 +142,8 @@ class LockRulesTest {
     private String apply(Command command) {
         CatalogState.Step step = state.apply(command, clock);
         state = step.state();
-        return step.outcome() instanceof Outcome.Refused refused ? refused.state().code() : "";
+        return step.outcome() instanceof Outcome.Refused refused
+                ? refused.state().code()
+                : "";
     }
 }

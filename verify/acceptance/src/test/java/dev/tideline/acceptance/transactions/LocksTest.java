@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
-import java.util.ArrayList;
 
 /** LOCK TABLE and advisory locks, between sessions on different nodes. */
 class LocksTest {
@@ -142,7 +142,8 @@ class LocksTest {
                 }
             }
         }
-        assertThat(cluster.query(0, "SELECT count(*) FROM pg_tables WHERE tablename LIKE 'rates%'")).containsExactly("20");
+        assertThat(cluster.query(0, "SELECT count(*) FROM pg_tables WHERE tablename LIKE 'rates%'"))
+                .containsExactly("20");
     }
 
     @Test

@@ -35,7 +35,7 @@ class RandomWritesTest {
             INSERT INTO t (k, v) VALUES (#, #) ON CONFLICT ON CONSTRAINT its_key DO UPDATE SET v = t.v + excluded.v
             INSERT INTO t (k, v) SELECT coalesce(max(k), 0) + 1, # FROM t
             INSERT INTO t (k, v) SELECT coalesce(max(k), 0) + 1, count(*) FROM t RETURNING *
-            INSERT INTO t (k, v) SELECT #, 0 WHERE NOT EXISTS (SELECT FROM t WHERE v = #)
+            INSERT INTO t (k, v) SELECT #, 0 WHERE NOT EXISTS (SELECT 1 FROM t WHERE v = #)
             INSERT INTO t (k, v) SELECT a + 10 * b, # FROM generate_series(#, 9) a, generate_series(0, 1) b
             MERGE INTO t USING (VALUES (#)) s (j) ON k = j WHEN MATCHED THEN UPDATE SET v = v + 1 WHEN NOT MATCHED THEN INSERT (k, v) VALUES (j, 0)
             UPDATE t SET v = v + 1 WHERE k = (SELECT max(k) FROM t)
@@ -72,7 +72,10 @@ class RandomWritesTest {
                 Random random = new Random(seed * 0x9E3779B97F4A7C15L);
                 transcript.clear();
                 transcript.add("seed " + seed);
-                same(first, theirs, "DROP TABLE IF EXISTS t; CREATE TABLE t (legacy int, k int, v int, CONSTRAINT its_key UNIQUE (k))");
+                same(
+                        first,
+                        theirs,
+                        "DROP TABLE IF EXISTS t; CREATE TABLE t (legacy int, k int, v int, CONSTRAINT its_key UNIQUE (k))");
                 // A lock waits for a write that reads nothing only once the table has been written under one.
                 same(first, theirs, "BEGIN; LOCK t; INSERT INTO t (k, v) VALUES (1, 1), (2, 2), (3, 3); COMMIT");
                 for (int block = 0; block < BLOCKS; block++) {
@@ -89,9 +92,11 @@ class RandomWritesTest {
         String write = draw(WRITES, random);
         String rival = locks ? write : "BEGIN; LOCK t; " + write;
         for (int message = random.nextInt(1, 6); message > 0; message--) {
-            String batch = String.join("; ", Stream.generate(() -> draw(random.nextInt(3) == 0 ? OTHERS : WRITES, random))
-                    .limit(random.nextInt(1, 4))
-                    .toList());
+            String batch = String.join(
+                    "; ",
+                    Stream.generate(() -> draw(random.nextInt(3) == 0 ? OTHERS : WRITES, random))
+                            .limit(random.nextInt(1, 4))
+                            .toList());
             if (same(first, theirs, batch).contains("error")) {
                 same(first, theirs, "ROLLBACK TO s");
             }

@@ -43,7 +43,8 @@ class WriteDoorTest {
         ok(one, "CREATE TABLE slots (a int, b int, PRIMARY KEY (a, b))");
         for (String clause : List.of("", " ON CONFLICT DO NOTHING")) {
             ok(one, "BEGIN; INSERT INTO slots VALUES (7, 7)" + clause);
-            assertThat(one.query("INSERT INTO slots SELECT * FROM generate_series(1, 1000) a, generate_series(1, 1000) b"))
+            assertThat(one.query(
+                            "INSERT INTO slots SELECT * FROM generate_series(1, 1000) a, generate_series(1, 1000) b"))
                     .isEqualTo("error 23505, E");
             ok(one, "ROLLBACK");
         }
@@ -52,7 +53,8 @@ class WriteDoorTest {
     @Test
     void aKeyIsEnforcedAfterItsColumnWasRolledBackAndMadeAgain() throws IOException {
         ok(one, "CREATE TABLE prices (sku int); INSERT INTO prices VALUES (1), (2)");
-        String migrate = "ALTER TABLE prices ADD region %s DEFAULT %s, ADD UNIQUE (sku, region); INSERT INTO prices VALUES (3)";
+        String migrate =
+                "ALTER TABLE prices ADD region %s DEFAULT %s, ADD UNIQUE (sku, region); INSERT INTO prices VALUES (3)";
         ok(one, "BEGIN; " + migrate.formatted("text", "'eu'") + "; SELECT * FROM prices; ROLLBACK");
         ok(one, "BEGIN; SAVEPOINT s; " + migrate.formatted("int", "1") + "; SELECT * FROM prices; ROLLBACK TO s");
         ok(one, migrate.formatted("text", "'EU'") + "; COMMIT");
@@ -62,8 +64,10 @@ class WriteDoorTest {
     @Test
     void aDuplicateIsReportedBeforeAnythingElseRuns() throws IOException {
         ok(one, "CREATE TABLE depots (id int PRIMARY KEY); INSERT INTO depots VALUES (1)");
-        for (String next : List.of("ROLLBACK", "ROLLBACK TO s", "SET application_name = 'x'", "SHOW ALL", "PREPARE p AS SELECT 1")) {
-            assertThat(one.query("BEGIN; SAVEPOINT s; INSERT INTO depots VALUES (1); " + next)).endsWith("error 23505, E");
+        for (String next : List.of(
+                "ROLLBACK", "ROLLBACK TO s", "SET application_name = 'x'", "SHOW ALL", "PREPARE p AS SELECT 1")) {
+            assertThat(one.query("BEGIN; SAVEPOINT s; INSERT INTO depots VALUES (1); " + next))
+                    .endsWith("error 23505, E");
             ok(one, "ROLLBACK");
         }
         ok(one, "BEGIN");
@@ -88,12 +92,13 @@ class WriteDoorTest {
 
     @Test
     void aLockWaitsForAnOpenWriteOrElseThatIsRefused() throws Exception {
-        String ifAbsent = "INSERT INTO invoices SELECT %d WHERE NOT EXISTS (SELECT FROM invoices WHERE id = %1$d)";
+        String ifAbsent = "INSERT INTO invoices SELECT %d WHERE NOT EXISTS (SELECT 1 FROM invoices WHERE id = %1$d)";
         ok(one, "CREATE TABLE invoices (id int)");
         ok(one, "BEGIN; INSERT INTO invoices VALUES (1)");
         ok(other, "BEGIN; LOCK invoices; " + ifAbsent.formatted(1) + "; COMMIT");
         assertThat(one.query("COMMIT")).isEqualTo("error 40001, I");
-        for (String write : List.of(ifAbsent.formatted(2), "INSERT INTO invoices VALUES (3)", "DELETE FROM invoices WHERE id = 9")) {
+        for (String write : List.of(
+                ifAbsent.formatted(2), "INSERT INTO invoices VALUES (3)", "DELETE FROM invoices WHERE id = 9")) {
             ok(one, "BEGIN; " + write);
             assertThat(other.query("BEGIN; LOCK invoices NOWAIT")).endsWith("error 55P03, E");
             ok(other, "ROLLBACK");
@@ -112,7 +117,8 @@ class WriteDoorTest {
                 ok(session, client == 0 ? next : "BEGIN; LOCK tickets; " + next + "; COMMIT");
             }
         });
-        assertThat(cluster.query(0, "SELECT count(*), count(DISTINCT id) FROM tickets")).containsExactly("60|60");
+        assertThat(cluster.query(0, "SELECT count(*), count(DISTINCT id) FROM tickets"))
+                .containsExactly("60|60");
     }
 
     @Test
@@ -153,7 +159,9 @@ class WriteDoorTest {
                 ok(one, "INSERT INTO shipments (region, n) " + rows);
                 assertThat(one.query("SELECT string_agg(n::text, '' ORDER BY id) FROM shipments"))
                         .startsWith("(" + "123456".repeat(3) + ")");
-                assertThat(one.query("INSERT INTO shipments VALUES (-1, 4, 1), (-1, 1, 2), (-1, 2, 3) ON CONFLICT DO NOTHING RETURNING n"))
+                assertThat(
+                                one.query(
+                                        "INSERT INTO shipments VALUES (-1, 4, 1), (-1, 1, 2), (-1, 2, 3) ON CONFLICT DO NOTHING RETURNING n"))
                         .startsWith("(1),");
                 ok(one, "ROLLBACK");
             }
@@ -163,8 +171,10 @@ class WriteDoorTest {
     @Test
     void aTrailingIdentityIsDrawnWhateverTheQueryLooksLike() throws IOException {
         ok(one, "CREATE TABLE notes (note text, id int GENERATED ALWAYS AS IDENTITY)");
-        assertThat(one.query("INSERT INTO notes SELECT 'a' RETURNING note, id > 0")).startsWith("(a|t)");
-        assertThat(one.query("INSERT INTO notes SELECT * FROM notes RETURNING id")).startsWith("error 428C9");
+        assertThat(one.query("INSERT INTO notes SELECT 'a' RETURNING note, id > 0"))
+                .startsWith("(a|t)");
+        assertThat(one.query("INSERT INTO notes SELECT * FROM notes RETURNING id"))
+                .startsWith("error 428C9");
     }
 
     @Test
@@ -202,9 +212,11 @@ class WriteDoorTest {
     @Test
     void aCallBesideAStarGetsItsOwnArguments() throws Exception {
         ok(one, "CREATE TABLE jobs AS SELECT 21 AS id, 50 AS priority, 'wash' AS task");
-        assertThat(one.query("SELECT *, pg_try_advisory_lock(id), jobs.*, pg_try_advisory_lock(0, id + 1), id FROM jobs"))
+        assertThat(one.query(
+                        "SELECT *, pg_try_advisory_lock(id), jobs.*, pg_try_advisory_lock(0, id + 1), id FROM jobs"))
                 .startsWith("(21|50|wash|t|21|50|wash|t|21)");
-        assertThat(cluster.query(0, "SELECT objid FROM pg_locks WHERE objid IN (21, 22, 50) ORDER BY 1")).containsExactly("21", "22");
+        assertThat(cluster.query(0, "SELECT objid FROM pg_locks WHERE objid IN (21, 22, 50) ORDER BY 1"))
+                .containsExactly("21", "22");
     }
 
     @Test
@@ -232,7 +244,10 @@ class WriteDoorTest {
                             ? "(NULL, 0, %d) ON CONFLICT (b)"
                             : "(0, NULL, %d) ON CONFLICT (a)";
                     for (int round = 1; round <= 15; round++) {
-                        ok(session, "INSERT INTO readings VALUES " + row.formatted(15 * client + round) + " DO UPDATE SET n = excluded.n");
+                        ok(
+                                session,
+                                "INSERT INTO readings VALUES " + row.formatted(15 * client + round)
+                                        + " DO UPDATE SET n = excluded.n");
                     }
                 });
                 ok(one, "INSERT INTO readings VALUES (1, 1, -1)");
@@ -287,7 +302,9 @@ class WriteDoorTest {
             ok(other, "INSERT INTO stock VALUES (" + key + ", 0)");
             LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
         }
-        ok(one, "INSERT INTO stock VALUES (2, 5), (30, 6) ON CONFLICT (k) DO UPDATE SET v = excluded.v WHERE stock.v < 2");
+        ok(
+                one,
+                "INSERT INTO stock VALUES (2, 5), (30, 6) ON CONFLICT (k) DO UPDATE SET v = excluded.v WHERE stock.v < 2");
         ok(one, "LOCK stock");
         assertThat(one.query("SELECT sum(v) FROM stock; COMMIT")).isEqualTo("(11), SELECT 1, COMMIT, I");
     }
@@ -321,7 +338,8 @@ class WriteDoorTest {
     }
 
     private static boolean isRunning(String sql) throws SQLException {
-        return cluster.query(0, "SELECT query FROM pg_stat_activity WHERE state = 'active'").contains(sql);
+        return cluster.query(0, "SELECT query FROM pg_stat_activity WHERE state = 'active'")
+                .contains(sql);
     }
 
     private static void ok(WireSession session, String sql) throws IOException {
