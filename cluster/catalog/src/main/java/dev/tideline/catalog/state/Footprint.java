@@ -241,6 +241,7 @@ public final class Footprint {
                     Premise.HoldsLock _,
                     Premise.NoLockedWrite _,
                     Premise.SameMeaning _,
+                    Premise.SameDefinition _,
                     Premise.Granted _,
                     Premise.GrantedColumn _,
                     Premise.Allowed _,
