@@ -117,23 +117,14 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
     /** For a change of type: replaces every row with one that has the same keys. The statement keeps its snapshot. */
     void rewrite(Table table, Plan plan, Request request, WriteStatement write) {
         StatementSnapshot view = write.view();
-        write.keys().noteTable(table);
         RowChanges changes = new RowChanges();
-        Write added = view.changes().write(contentOf(table, view));
-        try (Rows rows = queries.startInto(
-                        RowChanges.of(table), request.text(), plan, view.again(write.caller()), write.caller())
-                .rows()) {
-            for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
-                added.add(changes.split(batch, table));
-            }
-            RunningQuery query = rows.running().orElseThrow().query();
-            changes.add(query.changes());
-            if (!query.written().isEmpty()) {
-                view.changes().append(table, query.written(), query.writtenChecksum());
-            }
-        }
+        WriteTarget.ofDefinition(contentOf(table, view), write).addVersions(
+                out -> drain(
+                        queries.startInto(RowChanges.of(table), request.text(), plan, view.again(write.caller()), write.caller()),
+                        changes,
+                        batch -> out.accept(changes.split(batch, table))),
+                false);
         view.changes().delete(table, changes.totals().deleted(), view.committed());
-        write.caller().noteWrite(view.changes(), table);
         view.changes().rememberDeletedRows();
     }
 
@@ -152,14 +143,7 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
                             && correction.returning().isEmpty()
                     ? queries.startInto(RowChanges.of(table), request.text(), plan, write.view(), write.caller())
                     : queries.start(request.text(), () -> plan, write.view(), write.caller());
-            try (Rows rows = execution.rows()) {
-                for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
-                    out.accept(returned.takeFrom(batch));
-                }
-                RunningQuery query = rows.running().orElseThrow().query();
-                changes.add(query.changes());
-                return new WriteTarget.Stored(query.written(), query.writtenChecksum());
-            }
+            return drain(execution, changes, batch -> out.accept(returned.takeFrom(batch)));
         };
         if (correction.addsRows()) {
             target.addVersions(
@@ -169,6 +153,17 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
             var _ = source.apply(changed -> changes.delete(changed, 0));
         }
         return changes.totals();
+    }
+
+    private static WriteTarget.Stored drain(Execution execution, RowChanges changes, Consumer<Batch> out) {
+        try (Rows rows = execution.rows()) {
+            for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
+                out.accept(batch);
+            }
+            RunningQuery query = rows.running().orElseThrow().query();
+            changes.add(query.changes());
+            return new WriteTarget.Stored(query.written(), query.writtenChecksum());
+        }
     }
 
     /** Otherwise each new row has the keys of the one that it replaces. */

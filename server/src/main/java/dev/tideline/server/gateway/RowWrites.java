@@ -279,7 +279,7 @@ final class RowWrites {
 
     /** For a table that the statement has just made. */
     long addResult(TableSnapshot target, Request request, Plan plan, WriteStatement write) throws IOException {
-        return addResult(WriteTarget.ofNew(target, write), request, plan, write);
+        return addResult(WriteTarget.ofDefinition(target, write), request, plan, write);
     }
 
     private long addResult(WriteTarget target, Request request, Plan unchecked, WriteStatement write)

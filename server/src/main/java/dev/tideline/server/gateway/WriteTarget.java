@@ -58,8 +58,8 @@ final class WriteTarget {
                 new ConstraintChanges(probes.planner(), probes, request, write).checksOf(content.table()));
     }
 
-    /** A table that the statement has just made, which has no constraints yet. */
-    static WriteTarget ofNew(TableSnapshot content, WriteStatement write) {
+    /** For a definition that fills a new table or column. It tests any constraints itself, and only its commit waits for a lock. */
+    static WriteTarget ofDefinition(TableSnapshot content, WriteStatement write) {
         return new WriteTarget(write, content, new TableChecks(content.table(), List.of()));
     }
 
