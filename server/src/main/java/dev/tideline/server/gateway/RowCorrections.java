@@ -118,12 +118,18 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
     void rewrite(Table table, Plan plan, Request request, WriteStatement write) {
         StatementSnapshot view = write.view();
         RowChanges changes = new RowChanges();
-        WriteTarget.ofDefinition(contentOf(table, view), write).addVersions(
-                out -> drain(
-                        queries.startInto(RowChanges.of(table), request.text(), plan, view.again(write.caller()), write.caller()),
-                        changes,
-                        batch -> out.accept(changes.split(batch, table))),
-                false);
+        WriteTarget.ofDefinition(contentOf(table, view), write)
+                .addVersions(
+                        out -> drain(
+                                queries.startInto(
+                                        RowChanges.of(table),
+                                        request.text(),
+                                        plan,
+                                        view.again(write.caller()),
+                                        write.caller()),
+                                changes,
+                                batch -> out.accept(changes.split(batch, table))),
+                        false);
         view.changes().delete(table, changes.totals().deleted(), view.committed());
         view.changes().rememberDeletedRows();
     }

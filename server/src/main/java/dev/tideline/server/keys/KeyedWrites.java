@@ -270,7 +270,7 @@ public final class KeyedWrites implements AutoCloseable {
             return Optional.empty();
         }
         WaitingInserts own = waiting.values().iterator().next();
-        caller.settings().locks().claimFor(changes);
+        caller.claimLocks(changes);
         return changes.asMember()
                 .flatMap(member -> groups.commit(new InsertGroups.Member(member, own), this::commitFor))
                 .map(outcome -> {

@@ -59,6 +59,7 @@ public final class SessionLocks {
     private long taken;
     private boolean isInBlock;
     private boolean writesWhatItRead;
+    private boolean hasWaited;
     private volatile boolean isAtWork = true;
     private volatile long workedNanos = System.nanoTime();
 
@@ -81,6 +82,11 @@ public final class SessionLocks {
     /** The transaction has had a BEGIN. */
     public void noteBlock() {
         isInBlock = true;
+    }
+
+    /** Whether the transaction has waited for a lock. */
+    public boolean hasWaited() {
+        return hasWaited;
     }
 
     public void noteWork(boolean atWork) {
@@ -171,6 +177,7 @@ public final class SessionLocks {
 
     public void endTransaction() {
         isInBlock = false;
+        hasWaited = false;
         forgetWrites();
         releaseIf(Hold::endsWithTransaction);
     }
@@ -329,6 +336,7 @@ public final class SessionLocks {
     }
 
     private void checkPatience(long sinceNanos) {
+        hasWaited = true;
         Cancellation.checkBeforeWaiting();
         Duration most = timeout.get();
         if (!most.isZero() && System.nanoTime() - sinceNanos > most.toNanos()) {

@@ -83,13 +83,21 @@ public interface Database {
 
         /** As {@link WriteSet#tryCommit}. */
         public Outcome tryCommit(WriteSet changes) {
-            settings.locks().claimFor(changes);
+            claimLocks(changes);
             Outcome outcome = settings.loadId().commit(changes, login.id(), pace);
             noteOutcome(outcome);
             return outcome;
         }
 
-        /** Likewise for a command that is a whole transaction. Throws unless it is saved. */
+        /** Call just before a commit. A hang-up during a wait for a lock may have been hidden behind the rest of a batch. */
+        public void claimLocks(WriteSet changes) {
+            if (settings.locks().hasWaited()) {
+                interruption.requireClient();
+            }
+            settings.locks().claimFor(changes);
+        }
+
+        /** Commits a command that is a whole transaction. Throws unless it is saved. */
         public void submit(Command command, Rights rights, Catalog catalog) {
             interruption.check();
             Command audited = trace.current()

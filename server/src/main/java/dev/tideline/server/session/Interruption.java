@@ -126,6 +126,13 @@ public final class Interruption {
         }
     }
 
+    /** Looks at once, however lately it has looked. */
+    public void requireClient() {
+        if (client.hasGone()) {
+            throw new SqlException(SqlState.CANCELLED, "canceling statement because its client has gone");
+        }
+    }
+
     /** Call before waiting for something. Returns how long to wait before calling again. */
     public Duration beforeWaiting() {
         client.flushRows();
@@ -162,9 +169,7 @@ public final class Interruption {
     private void checkClient() {
         long now = System.nanoTime();
         if (timing && now - probedNanos >= PROBE_NANOS) {
-            if (client.hasGone()) {
-                throw new SqlException(SqlState.CANCELLED, "canceling statement because its client has gone");
-            }
+            requireClient();
             probedNanos = now;
         }
     }

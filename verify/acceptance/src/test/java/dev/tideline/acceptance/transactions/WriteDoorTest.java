@@ -133,7 +133,19 @@ class WriteDoorTest {
                 ok(one, "SELECT 1");
             }
         }
+        try (WireSession leaver = new WireSession(cluster.url(0), "application_name", "batch")) {
+            for (int row = 0; row < 400; row++) {
+                leaver.bind("", "INSERT INTO charges VALUES (" + row + ")");
+                leaver.send('E', "\0\0\0\0\0");
+            }
+            leaver.post('S', "");
+        }
+        LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
         ok(one, "COMMIT");
+        while (!cluster.query(0, "SELECT 1 FROM pg_stat_activity WHERE application_name = 'batch'")
+                .isEmpty()) {
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
         assertThat(cluster.query(0, "TABLE charges")).isEmpty();
     }
 

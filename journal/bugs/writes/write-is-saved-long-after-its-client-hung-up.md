@@ -1,0 +1,17 @@
+# A write was saved long after its client had hung up
+
+Status: fixed
+
+In short: a statement that slept never looked for its client.
+
+2027-01-10. Found by an independent model review of drivers.
+
+**How it showed.** A client timed out behind `LOCK TABLE`, saw that its row was not there, and sent it again. Both were saved.
+
+**Cause.** `Cancellation.checkBeforeWaiting` looked for a cancel and a timeout only.
+
+**Fix.** It looks for the client too, in every wait. A hang-up is hidden behind a long batch that is still unread, so a transaction that has waited for a lock looks once more before it commits.
+
+**Test.** `WriteDoorTest.aWaitEndsWithItsClient`.
+
+**Cost.** A waiting session reads its socket four times a second.
