@@ -19,6 +19,9 @@ public interface KeyedSnapshot extends KeyResolution.Finder {
         /** Empty if the transaction has dropped it. */
         Optional<KeyedSnapshot> table(long id);
 
+        /** Without the transaction's changes, which this leaves as they are. */
+        Optional<KeyedSnapshot> committedTable(long id);
+
         @Override
         void close();
     }
