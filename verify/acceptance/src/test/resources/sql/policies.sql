@@ -243,3 +243,26 @@ SELECT tablename, tableowner FROM pg_tables WHERE tablename LIKE 'of\_%'
 TABLE of_bob
 DISCARD ALL
 SHOW role
+
+-- What reads no column needs no sight of the row, and several subqueries on ranges do not swell a MERGE
+CREATE TABLE public.inbox (id int PRIMARY KEY, who text)
+CREATE TABLE public.ranged (id int, d int, e int)
+CREATE TABLE public.bounds AS SELECT 0 AS lo, 10 AS hi
+GRANT ALL ON public.inbox, public.ranged, public.bounds TO ada
+ALTER TABLE public.inbox ENABLE ROW LEVEL SECURITY
+ALTER TABLE public.ranged ENABLE ROW LEVEL SECURITY
+CREATE POLICY sends ON public.inbox FOR INSERT WITH CHECK (true)
+CREATE POLICY reads ON public.inbox FOR SELECT USING (who = current_user)
+CREATE POLICY first ON public.ranged USING (EXISTS (SELECT 1 FROM public.bounds WHERE d > lo AND d < hi) AND EXISTS (SELECT 1 FROM public.bounds WHERE e > lo AND e < hi))
+CREATE POLICY second ON public.ranged USING (EXISTS (SELECT 1 FROM public.bounds WHERE d > lo AND d < hi + 1) OR NOT EXISTS (SELECT 1 FROM public.bounds WHERE e > lo AND e < hi - 1))
+SET ROLE ada
+INSERT INTO public.inbox VALUES (1, 'bob') ON CONFLICT DO NOTHING RETURNING 1 AS saved
+INSERT INTO public.inbox VALUES (2, 'bob') ON CONFLICT DO NOTHING RETURNING id
+INSERT INTO public.inbox VALUES (2, 'bob') ON CONFLICT DO NOTHING RETURNING *
+INSERT INTO public.inbox VALUES (2, 'bob') ON CONFLICT (id) DO NOTHING RETURNING 1 AS saved
+INSERT INTO public.ranged VALUES (1, 1, 1), (2, 1, 1)
+MERGE INTO public.ranged t USING (VALUES (1, 2), (2, 3), (3, 4)) AS s (id, d) ON s.id = t.id WHEN MATCHED AND s.d = 3 THEN DELETE WHEN MATCHED THEN UPDATE SET d = s.d WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.d, 1)
+MERGE INTO public.ranged t USING (VALUES (1, 20), (4, 4)) AS s (id, d) ON s.id = t.id WHEN MATCHED AND s.d = 3 THEN DELETE WHEN MATCHED THEN UPDATE SET d = s.d WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.d, 1)
+TABLE public.ranged
+RESET ROLE
+TABLE public.inbox

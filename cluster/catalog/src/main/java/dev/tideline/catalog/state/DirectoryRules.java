@@ -10,11 +10,15 @@ import java.util.stream.Stream;
 record DirectoryRules(Users users) {
     /** A person has no password here, since that would outlast their leaving. */
     User link(User user, Optional<Profile.DirectoryEntry> entry) {
-        User linked = user.withProfile(user.attributes().withEntry(entry));
+        User linked = user.withGroups(user.attributes().hasLeft() ? unlinkedGroups(user) : user.groups().stream())
+                .withProfile(user.attributes().withEntry(entry));
         return entry.isPresent() ? linked.withVerifier(Optional.empty()) : linked;
     }
 
-    /** Whoever is in none of the linked groups has left. Their other groups and their grants stay, should they come back. */
+    /**
+     * Whoever is in none of the linked groups has left. Their other groups and their grants stay, should they come back. So do their
+     * last linked groups, with whose rights their views read.
+     */
     User follow(Users.FollowDirectory found, long newId) {
         User old = users.find(found.name()).orElseGet(() -> {
             Refusal.require(found.mayBeNew() && !found.groups().isEmpty(), "the user has been dropped");
@@ -38,8 +42,15 @@ record DirectoryRules(Users users) {
                 .filter(group -> !Grantees.including(group, users).contains(old.id()))
                 .toList();
         return old.withGroups(
-                        Stream.concat(old.groups().stream().filter(group -> !linked.contains(group)), joined.stream()))
+                        joined.isEmpty() && found.keepsLastGroups()
+                                ? old.groups().stream()
+                                : Stream.concat(unlinkedGroups(old), joined.stream()))
                 .withProfile(old.attributes()
                         .withEntry(Optional.of(new Profile.Person(found.identity(), joined.isEmpty()))));
+    }
+
+    Stream<Long> unlinkedGroups(User user) {
+        Set<Long> linked = users.directoryGroups().keySet();
+        return user.groups().stream().filter(group -> !linked.contains(group));
     }
 }

@@ -71,13 +71,14 @@ public final class Grantees {
         while (!pending.isEmpty()) {
             long next = pending.pop();
             if (all.add(next)) {
-                pending.addAll(directlyAbove(next, users));
+                pending.addAll(directlyAbove(next, next == grantee, users));
             }
         }
         return all;
     }
 
-    private static List<Long> directlyAbove(long grantee, Users users) {
+    /** A leaver's last groups are only for what it owns, and not for whoever may act for it. */
+    private static List<Long> directlyAbove(long grantee, boolean isItself, Users users) {
         if (grantee == BUILT_IN) {
             return List.of(of(User.Role.ADMIN));
         }
@@ -86,7 +87,10 @@ public final class Grantees {
         }
         return users.find(grantee).stream()
                 .flatMap(user -> Stream.concat(
-                        user.groups().stream(), user.roles().stream().map(Grantees::of)))
+                        user.attributes().hasLeft() && !isItself
+                                ? new DirectoryRules(users).unlinkedGroups(user)
+                                : user.groups().stream(),
+                        user.roles().stream().map(Grantees::of)))
                 .toList();
     }
 

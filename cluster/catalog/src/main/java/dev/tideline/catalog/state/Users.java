@@ -103,10 +103,19 @@ public record Users(
      *
      * @param groups the ids of the linked groups that they are in
      * @param mayBeNew whether they have just logged in
+     * @param keepsLastGroups false in the logs of revision 13, which took a leaver out of the linked groups
      */
     @Since(13)
-    public record FollowDirectory(String name, String identity, List<Long> groups, boolean mayBeNew)
-            implements Change {}
+    public record FollowDirectory(
+            String name,
+            String identity,
+            List<Long> groups,
+            boolean mayBeNew,
+            @Since(14) boolean keepsLastGroups) implements Change {
+        public FollowDirectory(String name, String identity, List<Long> groups, boolean mayBeNew) {
+            this(name, identity, groups, mayBeNew, true);
+        }
+    }
 
     @Since(13)
     public record Note(AuditEvent event) implements Change {}

@@ -100,6 +100,12 @@ final class Block {
         relation = changed;
     }
 
+    /** Later subqueries read these rows, which have columns that the rows before any subquery lack. */
+    void startFrom(Relation changed) {
+        relation = changed;
+        beforeSubqueries = null;
+    }
+
     /** Makes the expression a column of these rows. */
     Expression compute(Expression expression) {
         Relation.With computed = relation.compute(List.of(expression));

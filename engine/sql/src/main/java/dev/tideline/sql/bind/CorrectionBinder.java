@@ -140,17 +140,22 @@ public final class CorrectionBinder {
     private void checkPolicies(List<Expression> taken, List<Expression> row) {
         Expression updates = anyOf(Effect.UPDATE, taken);
         Expression inserts = anyOf(Effect.INSERT, taken);
+        List<RowPolicies.Check> checks = new ArrayList<>();
         if (correction.verb() == Correction.Verb.MERGE) {
-            RowPolicies.checkOld(block, table, old, updates, tests(Privilege.UPDATE, Access.Rows.EXISTING));
-            RowPolicies.checkOld(
-                    block, table, old, anyOf(Effect.DELETE, taken), tests(Privilege.DELETE, Access.Rows.EXISTING));
+            checks.add(check(Privilege.UPDATE, Access.Rows.EXISTING, updates));
+            checks.add(check(Privilege.DELETE, Access.Rows.EXISTING, anyOf(Effect.DELETE, taken)));
         }
-        RowPolicies.checkNew(block, table, row, updates, tests(Privilege.UPDATE, Access.Rows.NEW));
-        RowPolicies.checkNew(block, table, row, updates, sight());
-        RowPolicies.checkNew(block, table, row, inserts, tests(Privilege.INSERT, Access.Rows.NEW));
+        checks.add(check(Privilege.UPDATE, Access.Rows.NEW, updates));
+        checks.add(new RowPolicies.Check(Access.Rows.NEW, updates, sight()));
+        checks.add(check(Privilege.INSERT, Access.Rows.NEW, inserts));
         if (!correction.returning().isEmpty()) {
-            RowPolicies.checkNew(block, table, row, inserts, sight());
+            checks.add(new RowPolicies.Check(Access.Rows.NEW, inserts, sight()));
         }
+        RowPolicies.check(block, table, old, row, checks);
+    }
+
+    private RowPolicies.Check check(Privilege command, Access.Rows rows, Expression applies) {
+        return new RowPolicies.Check(rows, applies, tests(command, rows));
     }
 
     private Namespace.Target target(Privilege needed) {

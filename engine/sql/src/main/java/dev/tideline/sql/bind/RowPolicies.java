@@ -28,6 +28,9 @@ import java.util.stream.IntStream;
  * segments, and no rewrite moves what can fail before a filter. See journal/decisions/access/policies-are-filters.md.
  */
 final class RowPolicies {
+    /** What a write's rows must pass where the condition holds: new ones, or those that the user can see but may not change. */
+    record Check(Access.Rows rows, Expression applies, List<Access.RowTest> tests) {}
+
     private RowPolicies() {}
 
     /**
@@ -72,19 +75,29 @@ final class RowPolicies {
      */
     static void checkNew(
             Block block, Table table, List<Expression> row, Expression applies, List<Access.RowTest> tests) {
-        if (!tests.isEmpty() && !applies.equals(Literals.FALSE)) {
-            Relation.With stored = block.relation().compute(Returning.asStored(table, row));
-            block.replace(stored.relation());
-            filterBy(verdict(block, table, stored.values(), tests, Access.Rows.NEW), applies, block);
-        }
+        check(block, table, List.of(), row, List.of(new Check(Access.Rows.NEW, applies, tests)));
     }
 
-    /** Likewise at a row that the user can see, but may not change. */
-    static void checkOld(
-            Block block, Table table, List<Expression> row, Expression applies, List<Access.RowTest> tests) {
-        if (!tests.isEmpty() && !applies.equals(Literals.FALSE)) {
-            filterBy(verdict(block, table, row, tests, Access.Rows.EXISTING), applies, block);
+    /**
+     * Likewise for several, in order. The subqueries of all read the rows as they come in. If each read what those before it had
+     * left, it would double the plan.
+     */
+    static void check(Block block, Table table, List<Expression> old, List<Expression> row, List<Check> checks) {
+        List<Check> due = checks.stream()
+                .filter(check -> !check.tests().isEmpty() && !check.applies().equals(Literals.FALSE))
+                .toList();
+        if (due.isEmpty()) {
+            return;
         }
+        Relation.With stored = block.relation().compute(Returning.asStored(table, row));
+        block.startFrom(stored.relation());
+        List<Expression> verdicts = new ArrayList<>();
+        for (Check check : due) {
+            List<Expression> tested = check.rows() == Access.Rows.NEW ? stored.values() : old;
+            verdicts.add(Conditions.choose(
+                    check.applies(), verdict(block, table, tested, check.tests(), check.rows()), Expression.TRUE));
+        }
+        verdicts.forEach(block::filterLate);
     }
 
     /** It is true of a row that passes, and fails with 42501 at any other. */
@@ -108,10 +121,6 @@ final class RowPolicies {
         }
         cases.add(Expression.TRUE);
         return tests.isEmpty() ? Expression.TRUE : Conditions.choose(cases.toArray(Expression[]::new));
-    }
-
-    private static void filterBy(Expression verdict, Expression applies, Block block) {
-        block.filterLate(Conditions.choose(applies, verdict, Expression.TRUE));
     }
 
     private static Expression truth(Access.RowTest test, Block block, IntFunction<Expression> row) {

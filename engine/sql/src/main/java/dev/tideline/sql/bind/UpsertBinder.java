@@ -54,7 +54,7 @@ public final class UpsertBinder {
     }
 
     public Upsert bind(QueryNode source, List<String> listed, List<SelectItem> returning) {
-        boolean readsRows = !clause.columns().isEmpty() || clause.constraint().isPresent() || !returning.isEmpty();
+        boolean readsRows = !clause.columns().isEmpty() || clause.constraint().isPresent() || readsColumn(returning);
         Plan rows = rows(source, listed, readsRows ? sight() : List.of());
         List<Index> arbiters = arbiters();
         if (!clause.columns().isEmpty() || clause.constraint().isPresent()) {
@@ -74,6 +74,18 @@ public final class UpsertBinder {
                         new Column(fields.get(index).name(), values.get(index).type(), true))
                 .toList();
         return new Upsert(rows, new ConflictAction(arbiters, update, values, columns), givenColumns);
+    }
+
+    /** Only binding tells, and only a policy for SELECT needs to know. */
+    private boolean readsColumn(List<SelectItem> returning) {
+        if (returning.isEmpty() || sight().isEmpty()) {
+            return false;
+        }
+        RowFormulas formulas = new RowFormulas(outer.binding(), table.columns(), "this RETURNING");
+        Names names = namesOf(formulas.variables());
+        Set<Integer> read = Returning.requireWhenRead(outer.binding(), target, names.columns());
+        formulas.fields(formulas.scope(outer, names), returning);
+        return !read.isEmpty();
     }
 
     /** @param sight what a proposed row must pass beside the policies for INSERT */

@@ -135,6 +135,25 @@ class CompanyLoginsTest extends SecuredCluster {
     }
 
     @Test
+    void aLeaversViewsKeepTheRightsOfHerGroupsAndNobodyElseDoes() throws SQLException {
+        slapd.hire("ivy", "analysts", "payroll");
+        run(urlOf(1, "ivy"), "SELECT 1");
+        CLUSTER.execute(0, """
+                CREATE VIEW paid AS TABLE pay; ALTER VIEW paid OWNER TO "ivy@firm.example";
+                CREATE USER deputy PASSWORD 'x' IN ROLE reader; GRANT "ivy@firm.example" TO deputy""");
+        assertThat(run(url(1, "deputy", "x"), "TABLE pay")).containsExactly("1");
+
+        slapd.delete(Slapd.person("ivy"));
+        awaitRows("SELECT 1 FROM system.users WHERE user_name = 'ivy@firm.example' AND from_directory = 'left'");
+
+        assertThat(run(url(1, "deputy", "x"), "TABLE paid")).containsExactly("1");
+        assertFails("42501", () -> run(url(1, "deputy", "x"), "TABLE pay"));
+        CLUSTER.execute(0, "ALTER USER \"ivy@firm.example\" NOT FROM DIRECTORY");
+        assertThat(CLUSTER.query(0, "SELECT 1 FROM system.members WHERE user_name = 'ivy@firm.example'"))
+                .isEmpty();
+    }
+
+    @Test
     void anOldUserCanMoveToTheDirectoryAndKeepItsGrants() throws SQLException {
         slapd.hire("ed", "analysts");
         CLUSTER.execute(
