@@ -1,6 +1,7 @@
 package dev.tideline.sql;
 
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.sql.parse.ExpressionGrammar;
@@ -34,6 +35,12 @@ final class SessionStatements {
                 && !tokens.peek(1).is("to")
                 && !tokens.peek(1).is(".")) {
             if (tokens.accept("role")) {
+                Token role = tokens.peek();
+                if (role.kind() == Token.Kind.QUOTED && role.text().equals("none")) {
+                    // Whoever quotes a name means a user, and must not be left with the login's rights.
+                    throw new SqlException(
+                            SqlState.RESERVED_NAME, "role name \"none\" is reserved. Use RESET ROLE or SET ROLE NONE.");
+                }
                 return new Statement.SetSetting(
                         "role", tokens.peek().kind() == Token.Kind.STRING ? tokens.string() : tokens.name(), local);
             }

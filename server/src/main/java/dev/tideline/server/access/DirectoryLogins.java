@@ -51,14 +51,17 @@ final class DirectoryLogins {
     /** Empty if the name or the password is wrong. */
     Optional<Account> logIn(String written, String password) {
         Users users = catalog.local().users();
-        String name = written.toLowerCase(Locale.ROOT);
+        // Lowered by itself, this letter would become two.
+        String name = written.replace('İ', 'i').toLowerCase(Locale.ROOT);
         CompanyDirectory directory = users.directory().orElse(null);
         if (directory == null) {
             return Optional.empty();
         }
         Users.FollowDirectory found;
         try (LdapDirectory ldap = LdapDirectory.open(directory)) {
-            LdapDirectory.Person person = ldap.find(name).orElse(null);
+            LdapDirectory.Person person = ldap.find(written)
+                    .or(() -> name.equals(written) ? Optional.empty() : ldap.find(name))
+                    .orElse(null);
             if (person == null) {
                 return Optional.empty();
             }

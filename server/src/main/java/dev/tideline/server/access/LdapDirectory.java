@@ -6,6 +6,7 @@ import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPConnectionOptions;
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPSearchException;
 import com.unboundid.ldap.sdk.LDAPURL;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
@@ -26,6 +27,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -166,19 +168,25 @@ final class LdapDirectory implements AutoCloseable {
                 entry.hasAttribute("uid") ? List.of(entry.getAttributeValues("uid")) : List.of());
     }
 
-    /** The ids of those of the groups that the person is in, at any depth. */
+    /**
+     * The ids of those of the groups that the person is in, at any depth. If it is in more than the server lists, a way up that
+     * begins with an unlisted group is missed, unless that is one of these.
+     */
     List<Long> groupsOf(Person person, Map<Long, String> linked) {
         try {
             Set<DN> reached = new HashSet<>();
-            Deque<DN> pending = new ArrayDeque<>(groups(Filter.createORFilter(Stream.concat(
-                            Stream.of(having(person.distinguishedName())),
-                            person.posixNames().stream().map(name -> Filter.createEqualityFilter("memberUid", name)))
-                    .toList())));
+            Deque<DN> pending = new ArrayDeque<>(groups(
+                    Filter.createORFilter(Stream.concat(
+                                    Stream.of(having(person.distinguishedName())),
+                                    person.posixNames().stream()
+                                            .map(name -> Filter.createEqualityFilter("memberUid", name)))
+                            .toList()),
+                    linked.values()));
             while (!pending.isEmpty()) {
                 DN group = pending.pop();
                 if (reached.add(group)) {
                     if (!above.containsKey(group)) {
-                        above.put(group, groups(having(group.toString())));
+                        above.put(group, groups(having(group.toString()), linked.values()));
                     }
                     pending.addAll(above.get(group));
                 }
@@ -221,9 +229,26 @@ final class LdapDirectory implements AutoCloseable {
                 Filter.createEqualityFilter("member", member), Filter.createEqualityFilter("uniqueMember", member));
     }
 
-    private List<DN> groups(Filter filter) throws LDAPException {
+    /** If they are more than the server gives, it asks of each linked group by itself too. */
+    private List<DN> groups(Filter filter, Collection<String> linked) throws LDAPException {
+        List<SearchResultEntry> found = new ArrayList<>();
+        try {
+            found.addAll(search(filter, SearchRequest.NO_ATTRIBUTES));
+        } catch (LDAPSearchException cut) {
+            if (!cut.getResultCode().equals(ResultCode.SIZE_LIMIT_EXCEEDED)) {
+                throw cut;
+            }
+            found.addAll(Objects.requireNonNullElse(cut.getSearchEntries(), List.of()));
+            for (String group : linked) {
+                if (new DN(group).isDescendantOf(directory.base(), true)
+                        && connection.searchForEntry(group, SearchScope.BASE, filter, SearchRequest.NO_ATTRIBUTES)
+                                instanceof SearchResultEntry entry) {
+                    found.add(entry);
+                }
+            }
+        }
         List<DN> names = new ArrayList<>();
-        for (SearchResultEntry entry : search(filter, SearchRequest.NO_ATTRIBUTES)) {
+        for (SearchResultEntry entry : found) {
             names.add(entry.getParsedDN());
         }
         return names;

@@ -5,8 +5,10 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
+import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.protocol.Errors;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,17 +93,31 @@ public final class Leavers {
             return;
         }
         Map<Long, String> linked = users.directoryGroups();
-        try (LdapDirectory ldap = LdapDirectory.open(users.directory().get())) {
-            for (User user : people) {
-                String known = identityOf(user);
-                tell(
-                        users,
-                        ldap.findAgain(user.name(), known)
-                                .map(person -> new Users.FollowDirectory(
-                                        user.name(), person.identity(), ldap.groupsOf(person, linked), false))
-                                .orElseGet(() -> asLeaver(user)));
+        SqlException trouble = null;
+        // Trouble with one person must not keep the others in. With the directory itself, it shows as the next
+        // connection fails.
+        for (Iterator<User> rest = people.iterator(); ; ) {
+            try (LdapDirectory ldap = LdapDirectory.open(users.directory().get())) {
+                try {
+                    while (rest.hasNext()) {
+                        tell(users, lookUp(rest.next(), ldap, linked));
+                    }
+                    break;
+                } catch (SqlException failure) {
+                    trouble = failure;
+                }
             }
         }
+        if (trouble != null) {
+            throw trouble;
+        }
+    }
+
+    private static Users.FollowDirectory lookUp(User user, LdapDirectory ldap, Map<Long, String> linked) {
+        return ldap.findAgain(user.name(), identityOf(user))
+                .map(person ->
+                        new Users.FollowDirectory(user.name(), person.identity(), ldap.groupsOf(person, linked), false))
+                .orElseGet(() -> asLeaver(user));
     }
 
     private static String identityOf(User user) {

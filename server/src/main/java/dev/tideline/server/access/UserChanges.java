@@ -49,8 +49,8 @@ public final class UserChanges {
         if (role(name).isPresent()) {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists");
         }
-        if (name.equals("public")) {
-            throw new SqlException(SqlState.RESERVED_NAME, "role name \"public\" is reserved");
+        if (name.equals("public") || name.equals("none")) {
+            throw new SqlException(SqlState.RESERVED_NAME, "role name \"" + name + "\" is reserved");
         }
         if (name.isEmpty() || name.length() > LONGEST_NAME || name.contains(":")) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "A user's name has 1 to 63 characters, and no colon.");
@@ -116,7 +116,8 @@ public final class UserChanges {
         submit(new Users.SetDefault(
                 user.orElse("public"),
                 setting,
-                change.value().map(value -> checks.value(setting.orElseThrow(), value))));
+                change.value().map(value -> checks.value(setting.orElseThrow(), value)),
+                isOwn(change, by)));
     }
 
     /** Whether it is one that anyone may make for themselves. */

@@ -40,6 +40,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +53,10 @@ public final class AuditTrail {
     private static final Logger LOG = LoggerFactory.getLogger(AuditTrail.class);
     private static final Duration WRITE_EVERY = Duration.ofSeconds(5);
     private static final int LONGEST_TEXT = 2000;
+
+    /** An entry with more goes on in further rows. */
+    private static final int MAX_TABLES_IN_A_ROW = 1000;
+
     private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 32;
     private static final long BYTES_OF_AN_EVENT = 300;
 
@@ -270,7 +276,7 @@ public final class AuditTrail {
     private static long bytesOf(AuditEvent event) {
         return BYTES_OF_AN_EVENT
                 + 2L * event.text().length()
-                + 8L * event.tables().size();
+                + event.tables().stream().mapToLong(name -> 8L + name.length()).sum();
     }
 
     private synchronized void add(AuditEvent event) {
@@ -346,7 +352,16 @@ public final class AuditTrail {
         }
     }
 
-    private static void append(List<AuditEvent> events, WriteSet changes, CatalogState state) {
+    private static Stream<AuditEvent> rowsOf(AuditEvent event) {
+        List<String> tables = event.tables();
+        return IntStream.iterate(0, from -> from == 0 || from < tables.size(), from -> from + MAX_TABLES_IN_A_ROW)
+                .mapToObj(from -> event.withTables(
+                        tables.subList(from, Math.min(tables.size(), from + MAX_TABLES_IN_A_ROW)),
+                        from == 0 ? event.cost() : AuditEvent.Cost.NONE));
+    }
+
+    private static void append(List<AuditEvent> entries, WriteSet changes, CatalogState state) {
+        List<AuditEvent> events = entries.stream().flatMap(AuditTrail::rowsOf).toList();
         Write write = changes.write(state.table(AuditTable.STORED).orElseThrow());
         for (int from = 0; from < events.size(); from += Batch.USUAL_ROWS) {
             write.add(AuditTable.batchOf(events.subList(from, Math.min(events.size(), from + Batch.USUAL_ROWS))));

@@ -114,8 +114,12 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
                     write.caller().loadIdOfCommit().isEmpty()
                             ? SqlState.UNIQUE_VIOLATION
                             : SqlState.INTEGRITY_VIOLATION,
-                    "could not create unique index \"%s\". Key %s is duplicated."
-                            .formatted(name, KeyValues.print(table, columns, twice.get())));
+                    "could not create unique index \"%s\". %s is duplicated."
+                            .formatted(
+                                    name,
+                                    write.view().names().viewer().permissions().isUnderPolicies(relation)
+                                            ? "A key"
+                                            : "Key " + KeyValues.print(table, columns, twice.get())));
         }
     }
 

@@ -192,9 +192,17 @@ final class RecordedTransaction implements Transaction {
 
     @Override
     public long tableToLock(String name, CatalogLock.Mode mode, Caller caller) {
-        String text = "LOCK TABLE %s IN %s MODE".formatted(name, mode.name().replace('_', ' '));
-        return new Recording(AuditEvent.Kind.QUERY, text, caller)
-                .run(() -> transaction.tableToLock(name, mode, caller));
+        return transaction.tableToLock(name, mode, caller);
+    }
+
+    @Override
+    public void run(Request request, Caller caller, Runnable statement) {
+        Recording recording = recording(request, caller);
+        recording.run(() -> {
+            transaction.run(request, caller, statement);
+            return request;
+        });
+        recording.end(0, Optional.empty());
     }
 
     @Override

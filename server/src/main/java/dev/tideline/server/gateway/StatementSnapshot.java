@@ -14,7 +14,7 @@ import dev.tideline.catalog.state.NameLookup;
 import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
-import dev.tideline.catalog.state.Users;
+import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
@@ -84,7 +84,6 @@ final class StatementSnapshot implements AutoCloseable {
     private boolean closed;
 
     private BiConsumer<Set<String>, StatementSnapshot> beforeReading = (_, _) -> {};
-    private boolean isNoted;
 
     /** Its transaction's listings of foreign tables, by their ids. Null unless those last for the whole transaction. */
     private Map<Long, TableStatistics> repeatedListings;
@@ -238,11 +237,28 @@ final class StatementSnapshot implements AutoCloseable {
     }
 
     void define(Command command) {
+        if (!trace.isDefinition()) {
+            changes.define(command, committed(), latest);
+            return;
+        }
+        Directory before = state().directory();
         changes.define(command, committed(), latest);
-        if (!isNoted) {
-            isNoted = true;
-            trace.note().ifPresent(event -> define(new Command.ChangeUsers(new Users.Note(event))));
-            trace.markNoted();
+        state().directory().relationsChangedSince(before).forEach(trace::addTable);
+        trace.takeNews().forEach(news -> changes.define(new Command.ChangeUsers(news), committed(), latest));
+    }
+
+    /** Tells the audit trail which relations a drop that goes straight to the catalog will take with it. */
+    void traceDrop(Command command) {
+        if (trace.isDefinition() && (command instanceof Command.DropTable || command instanceof Command.DropView)) {
+            CatalogState before = committed();
+            try {
+                before.preview(List.of(TransactionStep.Define.of(command, before, () -> 0)), rights)
+                        .directory()
+                        .relationsChangedSince(before.directory())
+                        .forEach(trace::addTable);
+            } catch (Refusal _) {
+                // The catalog will say so.
+            }
         }
     }
 
@@ -293,10 +309,15 @@ final class StatementSnapshot implements AutoCloseable {
         return other;
     }
 
-    /** The same snapshot, for a query that will close it. This one must stay open until then. */
+    /**
+     * The same snapshot, for an internal query that will close it. This one must stay open until then. Such a query may read what
+     * its user cannot, so only admins see its work.
+     */
     StatementSnapshot again(Caller caller) {
-        return new StatementSnapshot(
+        StatementSnapshot other = new StatementSnapshot(
                 catalog, storage, changes, committed(), basis, caller, rights, false, _ -> HeldCatalogs.Hold.NONE);
+        other.ofSubstitute = new Visibility(Set.of(), true, true);
+        return other;
     }
 
     /** Gives up the snapshot, unless it is its transaction's, so that the next name takes a new one. */

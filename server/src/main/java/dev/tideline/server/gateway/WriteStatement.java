@@ -130,6 +130,7 @@ record WriteStatement(
     /** For a statement that is the whole transaction. */
     void submit(Command command) {
         caller.interruption().check();
+        view.traceDrop(command);
         Command audited = caller.trace()
                 .current()
                 .note()

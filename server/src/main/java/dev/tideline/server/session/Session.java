@@ -230,7 +230,7 @@ public final class Session implements AutoCloseable {
                 if (!block.isExplicit() && isLast.getAsBoolean()) {
                     throw onlyInBlocks("LOCK TABLE");
                 }
-                block.lock(lock);
+                block.lock(lock, request);
                 yield "LOCK TABLE";
             }
             case Statement.Analyze(List<Statement.Query> readings) -> {

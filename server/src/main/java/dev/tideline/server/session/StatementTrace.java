@@ -1,6 +1,8 @@
 package dev.tideline.server.session;
 
 import dev.tideline.catalog.state.AuditEvent;
+import dev.tideline.catalog.state.Users;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -9,19 +11,23 @@ import java.util.function.Function;
 
 /** What the statement that a session is starting has reached and cost. For the session's thread. */
 public final class StatementTrace {
-    /** A statement may name thousands. */
-    private static final int MOST_TABLES = 200;
+    /** The rest follow in a step of their own, which counts towards the size of its transaction. */
+    private static final int MAX_TABLES_OF_A_NOTE = 200;
 
     /** One statement's. Its query keeps it, and may end after others have started. */
     public static final class Entry {
         private final Set<String> tables = new TreeSet<>();
+
+        /** Those that it has reached since its note was made. */
+        private final List<String> unnoted = new ArrayList<>();
+
         private Optional<Function<List<String>, AuditEvent>> definition = Optional.empty();
         private long processorNanos;
         private boolean isNoted;
 
         public void addTable(String name) {
-            if (tables.size() < MOST_TABLES) {
-                tables.add(name);
+            if (tables.add(name) && isNoted) {
+                unnoted.add(name);
             }
         }
 
@@ -46,6 +52,28 @@ public final class StatementTrace {
         public Optional<AuditEvent> note() {
 
             return definition.map(event -> event.apply(tables()));
+        }
+
+        /** Whether the commit of its changes is to carry its entry. */
+        public boolean isDefinition() {
+            return definition.isPresent();
+        }
+
+        /** What its transaction must add to the audit trail after a step: its note, and any tables that the note lacks. */
+        public List<Users.Change> takeNews() {
+            List<Users.Change> news = new ArrayList<>();
+            if (!isNoted && definition.isPresent()) {
+                isNoted = true;
+                List<String> all = tables();
+                int count = Math.min(all.size(), MAX_TABLES_OF_A_NOTE);
+                news.add(new Users.Note(definition.get().apply(List.copyOf(all.subList(0, count)))));
+                unnoted.addAll(all.subList(count, all.size()));
+            }
+            if (!unnoted.isEmpty()) {
+                news.add(new Users.NoteTables(List.copyOf(unnoted)));
+                unnoted.clear();
+            }
+            return news;
         }
 
         /** Call once its note is saved, or is among its transaction's changes. */

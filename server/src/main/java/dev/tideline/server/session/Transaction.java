@@ -36,6 +36,11 @@ public interface Transaction extends AutoCloseable {
      */
     default void checkRows(BooleanSupplier isDue) {}
 
+    /** Runs a statement that its session carries out, but that reaches the catalog, as LOCK TABLE does. */
+    default void run(Request request, Caller caller, Runnable statement) {
+        statement.run();
+    }
+
     /** The id of a table that the user may lock. */
     default long tableToLock(String name, CatalogLock.Mode mode, Caller caller) {
         throw SqlException.notSupported("LOCK TABLE here");

@@ -125,7 +125,11 @@ final class TransactionBlock {
     }
 
     /** It takes no snapshot, so under REPEATABLE READ the block's first query sees all that came before the lock. */
-    void lock(Statement.LockTables lock) {
+    void lock(Statement.LockTables lock, Request request) {
+        transaction.run(request, caller, () -> lock(lock));
+    }
+
+    private void lock(Statement.LockTables lock) {
         if (settings.readOnly()) {
             throw new SqlException(
                     SqlState.READ_ONLY_TRANSACTION, "cannot execute LOCK TABLE in a read-only transaction");

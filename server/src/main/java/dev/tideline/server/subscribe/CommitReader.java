@@ -108,6 +108,16 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
                 || tables.stream().anyMatch(id -> !definition(later, id).equals(definition(reached, id)))) {
             host.requireUnchanged(later);
         }
+        if (onlyInserts) {
+            // Its rows may be gone by now, so they must have been the user's to read when they came.
+            for (long id : tables) {
+                node.catalog()
+                        .recentInsertions()
+                        .otherDefinitions(id, reached, later)
+                        .orElseThrow(() -> forgotten(definition(later, id).orElseThrow()))
+                        .forEach(host::requireUnchanged);
+            }
+        }
         target = later;
         range = rangeToTarget();
         if (onlyInserts || (range.onlyGrew() && range.insertedRows() <= MAX_ROWS_FOLLOWED)) {

@@ -77,6 +77,25 @@ class ReleaseTest {
         }
     }
 
+    @Test
+    void aBuiltReleaseThatIsMovedLoadsAllItsClasses() throws Exception {
+        unpack();
+        assertThat(Finished.run("", home.resolve("tideline").toString(), "build")
+                        .exitCode())
+                .isZero();
+        home = Files.move(home, folder.resolve("installed"));
+        try (TestCluster cluster = TestCluster.create(1, "768m")) {
+            succeed("up", "--dir", cluster.directory().toString());
+            // The library for directories is sealed. The node's own HTTP port stands for a server that cannot be used.
+            TestCluster.assertFails(
+                    "58000",
+                    () -> cluster.execute(
+                            0,
+                            "CREATE DIRECTORY OPTIONS (url 'ldaps://127.0.0.1:%d', base 'dc=firm')"
+                                    .formatted(cluster.local().sqlPort(0) + 1)));
+        }
+    }
+
     private static List<String> probe(TestCluster cluster, String page) {
         String url = "http://127.0.0.1:%d/%s".formatted(cluster.local().sqlPort(0) + 1, page);
         return Finished.run("", "curl", "-s", "-w", "%{http_code}", url).lines();

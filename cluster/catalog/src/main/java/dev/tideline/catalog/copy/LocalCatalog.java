@@ -6,7 +6,6 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Deletion;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
-import dev.tideline.catalog.state.Insertion;
 import dev.tideline.catalog.state.Tip;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -222,7 +221,7 @@ public final class LocalCatalog {
             }
             List<Link> links = new ArrayList<>();
             List<List<Deletion>> deleted = new ArrayList<>();
-            List<Insertion> inserted = new ArrayList<>();
+            List<History> inserting = new ArrayList<>();
             History next = history;
             for (byte[] entry : deltas.entries()
                     .subList(
@@ -230,7 +229,9 @@ public final class LocalCatalog {
                 next = next.apply(Entry.CODEC.decode(entry));
                 links.add(new Link(entry, next.tip(), next.isRoutine()));
                 deleted.add(next.deletions());
-                inserted.addAll(next.insertions());
+                if (!next.insertions().isEmpty()) {
+                    inserting.add(next);
+                }
             }
             if (!agree(next.tip().equals(deltas.tip()), history.tip(), deltas.tip())) {
                 return false;
@@ -238,7 +239,7 @@ public final class LocalCatalog {
             for (int index = 0; index < links.size(); index++) {
                 remember(links.get(index), deleted.get(index));
             }
-            recentInsertions.add(inserted);
+            inserting.forEach(each -> recentInsertions.add(each.insertions(), each.state()));
             history = next;
         }
         announce();
@@ -266,7 +267,7 @@ public final class LocalCatalog {
             }
             History next = history.apply(entry);
             remember(new Link(bytes, next.tip(), next.isRoutine()), next.deletions());
-            recentInsertions.add(next.insertions());
+            recentInsertions.add(next.insertions(), next.state());
             history = next;
         }
         announce();

@@ -36,6 +36,23 @@ public record AuditEvent(
         public static final Cost NONE = new Cost(0, 0, 0);
     }
 
+    public AuditEvent withTables(List<String> changed, Cost itsCost) {
+        return new AuditEvent(
+                atMicros,
+                kind,
+                userId,
+                user,
+                role,
+                address,
+                node,
+                pid,
+                text,
+                changed,
+                sqlState,
+                itsCost,
+                keptUntilMicros);
+    }
+
     public AuditEvent withText(String changed) {
         return new AuditEvent(
                 atMicros,

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.SqlState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -23,6 +24,17 @@ public record AuditNotes(long moved, List<AuditEvent> waiting) {
         }
         return new AuditNotes(
                 moved, Stream.concat(waiting.stream(), Stream.of(event)).toList());
+    }
+
+    AuditNotes withMoreTables(List<String> tables) {
+        if (waiting.isEmpty()) {
+            throw new Refusal(SqlState.CONCURRENT_CHANGE, "the statement's entry in the audit trail is missing");
+        }
+        List<AuditEvent> changed = new ArrayList<>(waiting);
+        AuditEvent last = changed.removeLast();
+        changed.add(last.withTables(
+                Stream.concat(last.tables().stream(), tables.stream()).sorted().toList(), last.cost()));
+        return new AuditNotes(moved, List.copyOf(changed));
     }
 
     AuditNotes without(Users.ForgetNotes forget) {

@@ -24,6 +24,7 @@ public record CommitMember(long id, long since, Command command) {
                 || step instanceof TransactionStep.Expect(Premise.SameMeaning _)
                 || step instanceof TransactionStep.Expect(Premise.Granted _)
                 || step instanceof TransactionStep.Expect(Premise.GrantedColumn _)
+                || step instanceof TransactionStep.Expect(Premise.SamePolicies _)
                 || step instanceof TransactionStep.Expect(Premise.Allowed _);
     }
 

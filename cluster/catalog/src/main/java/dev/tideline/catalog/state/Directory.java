@@ -105,6 +105,31 @@ public final class Directory {
                 views.byName().values().stream().map(CatalogObject::of));
     }
 
+    /** The keys of the tables and views that have been made, dropped, renamed, or given other owners, grants or guards since. */
+    @SuppressWarnings("ReferenceEquality") // What has not changed is shared.
+    public List<String> relationsChangedSince(Directory before) {
+        if (tables.ids() == before.tables.ids()
+                && views == before.views
+                && registry.details() == before.registry.details()) {
+            return List.of();
+        }
+        return Stream.concat(relationsUnlike(before), before.relationsUnlike(this))
+                .filter(relation -> relation.kind() != CatalogObject.Kind.FUNCTION)
+                .map(CatalogObject::name)
+                .filter(key -> !KeptPast.DroppedTable.isHiddenName(key))
+                .distinct()
+                .toList();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private Stream<CatalogObject> relationsUnlike(Directory other) {
+        return relations()
+                .filter(relation -> !(other.tables.ids().containsKey(relation.name())
+                                || other.views.byName().containsKey(relation.name()))
+                        || (details(relation) != other.details(relation)
+                                && !details(relation).equals(other.details(relation))));
+    }
+
     public List<CatalogObject> relationsIn(String schema) {
         note(NameLookup.Kind.SCHEMA_CONTENT, schema);
         return relations().filter(relation -> relation.schema().equals(schema)).toList();

@@ -56,6 +56,7 @@ public final class Footprint {
             case Command.DeclareScale declare -> OBJECT + text(declare.table()) + text(declare.column());
             case Command.DropView drop -> OBJECT + texts(drop.names());
             case Command.DropAggregate drop -> OBJECT + text(drop.name());
+            case Command.ChangeUsers(Users.NoteTables more) -> OBJECT + texts(more.tables());
             case Command.ChangeUsers(Users.Drop drop) -> OBJECT + texts(drop.names());
             case Command.ChangeUsers(Users.Grant grant) ->
                 OBJECT + texts(grant.names()) + CHARACTER * grant.roles().size();
@@ -241,6 +242,7 @@ public final class Footprint {
                     Premise.SameMeaning _,
                     Premise.Granted _,
                     Premise.GrantedColumn _,
+                    Premise.SamePolicies _,
                     Premise.Allowed _,
                     Premise.SameUser _ -> 0;
         };

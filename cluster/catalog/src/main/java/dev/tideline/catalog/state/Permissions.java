@@ -74,6 +74,7 @@ public final class Permissions {
             require(privilege, relation);
         } else if (has(privilege, relation, column)) {
             directory.listener.privileges().accept(new Premise.GrantedColumn(user, privilege, relation.id(), column));
+            notePolicies(relation);
         } else {
             throw new Refusal(
                     SqlState.NO_PRIVILEGE,
@@ -134,6 +135,7 @@ public final class Permissions {
             throw new Refusal(SqlState.NO_PRIVILEGE, "permission denied for %s. %s".formatted(object, why));
         }
         note(privilege, object.id());
+        notePolicies(object);
     }
 
     /** Whether it could select from the relation by its name. */
@@ -235,6 +237,21 @@ public final class Permissions {
     private void note(Privilege privilege, long object) {
         if (user != Grantees.BUILT_IN) {
             directory.listener.privileges().accept(new Premise.Granted(user, privilege, object));
+        }
+    }
+
+    /** A privilege reaches only the rows that the user's policies leave it, so the commit asks for those too. */
+    private void notePolicies(CatalogObject table) {
+        Details details =
+                directory.latest.flatMap(latest -> latest.details(table)).orElseGet(() -> directory.details(table));
+        if (user != Grantees.BUILT_IN && details.guards().hasRowSecurity()) {
+            Optional<List<Policy>> policies = policiesIn(details, table);
+            List<String> names =
+                    policies.orElse(List.of()).stream().map(Policy::name).toList();
+            directory
+                    .listener
+                    .privileges()
+                    .accept(new Premise.SamePolicies(user, table.id(), policies.isEmpty(), names));
         }
     }
 

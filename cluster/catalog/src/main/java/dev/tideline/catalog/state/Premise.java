@@ -1,6 +1,7 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Since;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -85,6 +86,42 @@ public sealed interface Premise {
                                     privilege,
                                     found,
                                     directory.definition(found).successor(column)));
+        }
+    }
+
+    /**
+     * The policies that apply to a user leave it all the rows of a table that it had. Its groups, roles and attributes decide that too.
+     *
+     * @param isExempt whether it needed none
+     * @param policies the names of those that applied
+     */
+    @Since(14)
+    record SamePolicies(long user, long table, boolean isExempt, List<String> policies) implements Premise {
+        @Override
+        public String name() {
+            return "the policies of a table";
+        }
+
+        private void require(Directory directory) {
+            directory.find(table).ifPresent(found -> {
+                Details details = directory.details(found);
+                List<Policy> now =
+                        directory.permissionsOf(user).policiesIn(details, found).orElse(null);
+                if (now != null
+                        && (isExempt
+                                || details.guards().policies().stream().anyMatch(policy -> hidesMore(policy, now)))) {
+                    throw new Refusal(
+                            SqlState.NO_PRIVILEGE,
+                            "permission denied for %s: other policies now apply to %s than when the statement ran"
+                                    .formatted(found, Grantees.name(user, directory.users)));
+                }
+            });
+        }
+
+        private boolean hidesMore(Policy policy, List<Policy> now) {
+            boolean applied = policies.contains(policy.name());
+            boolean applies = now.contains(policy);
+            return policy.isPermissive() ? applied && !applies : applies && !applied;
         }
     }
 
@@ -176,6 +213,7 @@ public sealed interface Premise {
                     Users.SignOut _,
                     Users.SetRoleLimit _,
                     Users.Note _,
+                    Users.NoteTables _,
                     Users.ForgetNotes _,
                     Users.SetDirectory _,
                     Users.FollowDirectory _ -> List.of();
@@ -225,6 +263,10 @@ public sealed interface Premise {
             }
             case GrantedColumn granted -> {
                 granted.require(state.directory());
+                yield true;
+            }
+            case SamePolicies same -> {
+                same.require(state.directory());
                 yield true;
             }
             case Allowed(Rights rights) -> {

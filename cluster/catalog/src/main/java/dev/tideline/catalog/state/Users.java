@@ -87,9 +87,14 @@ public record Users(
      * Without a value it is reset, and without a setting all are.
      *
      * @param grantee the name of one of {@link Grantees}
+     * @param isOwn whether that one sets it for itself
      */
     @Since(13)
-    public record SetDefault(String grantee, Optional<String> setting, Optional<String> value) implements Change {}
+    public record SetDefault(
+            String grantee,
+            Optional<String> setting,
+            Optional<String> value,
+            @Since(14) boolean isOwn) implements Change {}
 
     @Since(13)
     public record SetDirectory(Optional<CompanyDirectory> directory) implements Change {}
@@ -110,6 +115,10 @@ public record Users(
 
     @Since(13)
     public record Note(AuditEvent event) implements Change {}
+
+    /** More tables for the latest {@link Note}, which is of the same statement. */
+    @Since(14)
+    public record NoteTables(List<String> tables) implements Change {}
 
     /** For the commit that adds them to the audit trail's table. */
     @Since(13)
@@ -145,13 +154,28 @@ public record Users(
         List<Limit> all = limits.stream()
                 .filter(limit -> limit.kind() == kind && limit.user() != Limit.EVERYONE)
                 .toList();
-        Set<Long> above = all.isEmpty() ? Set.of() : Grantees.including(user, this);
+        Set<Long> above = all.isEmpty() ? Set.of() : withItsGroups(user);
         return all.stream().filter(limit -> above.contains(limit.user())).toList();
     }
 
-    /** The ids of these users, and of their members at any depth. */
-    public Set<Long> within(List<Long> groups) {
-        Set<Long> all = new HashSet<>(groups);
+    /** Those whose defaults and limits reach the user. To act for someone who logs in is not to be in a group. */
+    private Set<Long> withItsGroups(long user) {
+        Set<Long> above = new HashSet<>(Grantees.including(user, this));
+        above.removeIf(grantee -> grantee != user && !isGroup(grantee));
+        return above;
+    }
+
+    private boolean isGroup(long grantee) {
+        return Grantees.isFixed(grantee)
+                || find(grantee)
+                        .filter(user -> user.verifier().isEmpty()
+                                && user.attributes().person().isEmpty())
+                        .isPresent();
+    }
+
+    /** The ids of these users, and of the members of those that are groups, at any depth. */
+    public Set<Long> within(List<Long> users) {
+        Set<Long> all = new HashSet<>(users.stream().filter(this::isGroup).toList());
         for (int before = 0; before < all.size(); ) {
             before = all.size();
             byName.values().stream()
@@ -160,6 +184,7 @@ public record Users(
                                     .anyMatch(role -> user.has(role) && all.contains(Grantees.of(role))))
                     .forEach(user -> all.add(user.id()));
         }
+        all.addAll(users);
         return all;
     }
 
@@ -178,10 +203,10 @@ public record Users(
 
     /** Its own win over its groups', those over its roles', and those over everyone's. Among groups, the last that was set wins. */
     public Map<String, String> defaultsOf(long user) {
-        Set<Long> above = defaults.isEmpty() ? Set.of() : Grantees.including(user, this);
+        Set<Long> above = defaults.isEmpty() ? Set.of() : withItsGroups(user);
         Map<String, String> values = new LinkedHashMap<>();
         defaults.stream()
-                .filter(setting -> above.contains(setting.grantee()))
+                .filter(setting -> setting.isOwn() ? setting.grantee() == user : above.contains(setting.grantee()))
                 .sorted(Comparator.comparingLong(setting -> setting.grantee() == user
                         ? Long.MAX_VALUE
                         : Grantees.isFixed(setting.grantee()) ? -setting.grantee() : Long.MAX_VALUE - 1))
@@ -274,10 +299,13 @@ public record Users(
                 }
                 set.value()
                         .ifPresent(value -> nextDefaults.add(
-                                new DefaultSetting(grantee, set.setting().orElseThrow(), value)));
+                                new DefaultSetting(grantee, set.setting().orElseThrow(), value, set.isOwn())));
             }
             case Note(AuditEvent event) -> {
                 return with(notes().plus(event));
+            }
+            case NoteTables(List<String> tables) -> {
+                return with(notes().withMoreTables(tables));
             }
             case ForgetNotes forget -> {
                 return with(notes().without(forget));

@@ -2,6 +2,7 @@ package dev.tideline.catalog.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Insertion;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
@@ -17,13 +18,13 @@ class RecentInsertionsTest {
                 .toList();
         Segment segment = new Segment(1, 2, 3, 1, 5, statistics, List.of(0));
         RecentInsertions recent = new RecentInsertions();
-        recent.add(List.of(new Insertion(7, 1, 1, List.of(segment))));
+        recent.add(List.of(new Insertion(7, 1, 1, List.of(segment))), CatalogState.EMPTY);
 
         List<Segment> kept = recent.between(7, 0, 1).orElseThrow();
         assertThat(kept).containsExactly(segment);
         assertThat(kept.getFirst().statisticsBytes()).isLessThan(segment.statisticsBytes() / 4);
 
-        recent.add(List.of(new Insertion(7, 2, 1, List.of(segment))));
+        recent.add(List.of(new Insertion(7, 2, 1, List.of(segment))), CatalogState.EMPTY);
         recent.forgetFirst(1);
         assertThat(recent.between(7, 0, 2)).isEmpty();
         assertThat(recent.between(7, 1, 2)).contains(List.of(segment));

@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -61,10 +62,52 @@ class AuditTest {
     }
 
     @Test
+    void aLockIsRecordedWithItsOutcome() throws SQLException {
+        cluster.execute(0, "CREATE TABLE gate (n int); GRANT ALL ON gate TO ada");
+        try (Connection holder = as("ada:x", 0);
+                Connection other = as("ada:x", 0)) {
+            execute(holder, "BEGIN; LOCK gate");
+            TestCluster.assertFails("55P03", () -> execute(other, "BEGIN; LOCK gate NOWAIT"));
+        }
+        String locks =
+                "SELECT coalesce(sqlstate, 'ok') FROM system.audit WHERE text LIKE 'LOCK%' AND tables = '{gate}'";
+        cluster.query(0, "SELECT 1 AS unlocked");
+        await("SELECT 1 FROM system.audit WHERE text LIKE '%AS unlocked'");
+        assertThat(cluster.query(0, locks)).containsOnly("ok", "55P03");
+    }
+
+    @Test
+    void everyTableThatAStatementReadsOrChangesIsListed() throws SQLException {
+        List<String> many =
+                IntStream.range(0, 1100).mapToObj(n -> "books.t" + n).toList();
+        cluster.execute(
+                0,
+                "CREATE SCHEMA books; CREATE USER clerk; CREATE USER heir",
+                many.stream().map(name -> "CREATE TABLE " + name + " (n int)").collect(Collectors.joining(";")),
+                "CREATE TABLE books.zed (n int); CREATE VIEW books.seen AS TABLE books.zed; ALTER TABLE books.zed OWNER TO clerk",
+                many.stream().collect(Collectors.joining(" UNION ALL TABLE ", "TABLE ", " UNION ALL TABLE books.zed")));
+        List<String> wide = List.of(
+                "GRANT SELECT ON ALL TABLES IN SCHEMA books TO PUBLIC",
+                "REASSIGN OWNED BY clerk TO heir",
+                "DROP SCHEMA books CASCADE");
+        cluster.execute(0, wide.toArray(String[]::new));
+        cluster.query(0, "SELECT 1 AS closed");
+        await("SELECT 1 FROM system.audit WHERE text LIKE '%AS closed'");
+        String ofZed = "SELECT text FROM system.audit WHERE 'books.zed' = ANY (tables) AND kind = ";
+        assertThat(cluster.query(0, ofZed + "'definition'")).containsAll(wide);
+        assertThat(cluster.query(0, ofZed + "'query'")).isNotEmpty();
+        assertThat(
+                        cluster.query(
+                                0,
+                                "SELECT count(DISTINCT t) FROM system.audit, unnest(tables) t WHERE text LIKE 'DROP SCHEMA books%'"))
+                .containsExactly("1102");
+    }
+
+    @Test
     void aLoginOverItsLimitIsRecordedAsRefused() throws SQLException {
-        cluster.execute(0, "CREATE USER none PASSWORD 'x' CONNECTION LIMIT 0");
-        TestCluster.assertFails("53300", () -> as("none:x", 0));
-        await("SELECT 1 FROM system.audit WHERE kind = 'login' AND user_name = 'none' AND sqlstate = '53300'");
+        cluster.execute(0, "CREATE USER shut PASSWORD 'x' CONNECTION LIMIT 0");
+        TestCluster.assertFails("53300", () -> as("shut:x", 0));
+        await("SELECT 1 FROM system.audit WHERE kind = 'login' AND user_name = 'shut' AND sqlstate = '53300'");
     }
 
     @Test
@@ -95,7 +138,7 @@ class AuditTest {
                             "ALTER TABLE d1 ADD c text DEFAULT ?|{d1}",
                             "CREATE TABLE d4 AS TABLE d1|{d1,d4}",
                             "DROP TABLE d4|{d4}",
-                            "DROP TABLE d1 CASCADE|{d1}")
+                            "DROP TABLE d1 CASCADE|{d1,d2}")
                     .map("ada|127.0.0.1|"::concat)
                     .toList();
             assertThat(cluster.query(0, definitions)).isEqualTo(expected);

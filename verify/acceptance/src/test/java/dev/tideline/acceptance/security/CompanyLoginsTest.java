@@ -212,6 +212,40 @@ class CompanyLoginsTest extends SecuredCluster {
                 .doesNotContain(Slapd.ROOT_PASSWORD, "-pw");
     }
 
+    @Test
+    void aPersonInMoreGroupsThanASearchGivesLogsInAndKeepsNoLeaverIn() throws SQLException {
+        Stream.of("max", "zoe").forEach(name -> slapd.hire(name, "analysts"));
+        slapd.hire("service");
+        run(urlOf(1, "max"), "SELECT 1");
+        run(urlOf(1, "zoe"), "SELECT 1");
+        slapd.addGroupsOf(Slapd.person("max"), 520);
+        String alter = "ALTER DIRECTORY OPTIONS (bind_dn '%s', bind_password $$%s$$)";
+        CLUSTER.execute(0, alter.formatted(Slapd.person("service"), "service-pw"));
+        try {
+            // The directory lists the oldest groups first.
+            slapd.addGroup("late");
+            slapd.setMember("late", Slapd.person("max"), true);
+            CLUSTER.execute(0, "CREATE GROUP late FROM DIRECTORY '%s'".formatted(Slapd.group("late")));
+            assertThat(run(urlOf(2, "max"), "SELECT pg_has_role('late', 'USAGE')"))
+                    .containsExactly("t");
+            slapd.delete(Slapd.person("zoe"));
+            awaitRows("SELECT 1 WHERE NOT EXISTS (SELECT FROM system.members WHERE user_name = 'zoe@firm.example')");
+        } finally {
+            CLUSTER.execute(0, alter.formatted(Slapd.ROOT, Slapd.ROOT_PASSWORD));
+        }
+    }
+
+    @Test
+    void aNameMayBeginWithADottedCapitalI() throws SQLException {
+        slapd.hireUnlisted("İpek", "analysts");
+        CLUSTER.execute(0, "ALTER DIRECTORY OPTIONS (name_attribute 'uid')");
+        try {
+            assertThat(run(urlOf(0, "İpek", "pw"), "SELECT current_user")).containsExactly("ipek");
+        } finally {
+            CLUSTER.execute(0, "ALTER DIRECTORY OPTIONS (name_attribute 'mail')");
+        }
+    }
+
     private static String urlOf(int node, String person) {
         return urlOf(node, person + "@firm.example", person + "-pw");
     }

@@ -453,6 +453,141 @@ class PoliciesOnAClusterTest {
                 .containsExactly("3600000");
     }
 
+    @Test
+    void aViewersDefaultsAndLimitsStayHerOwn() throws SQLException {
+        cluster.execute(
+                0,
+                "CREATE USER vera PASSWORD 'x' CONNECTION LIMIT 5 IN ROLE reader; CREATE USER wall PASSWORD 'x'",
+                "GRANT vera TO wall; ALTER USER vera SET app.desk = 'north'");
+        try (Connection vera = as("vera", 0)) {
+            execute(vera, "ALTER ROLE vera SET app.tenant = 'hers'");
+            cluster.execute(0, "ALTER USER vera CONNECTION LIMIT 1");
+            try (Connection wall = as("wall", 0)) {
+                assertThat(TestCluster.query(wall, "SELECT current_setting('app.desk', true) IS NULL"))
+                        .containsExactly("t");
+            }
+            cluster.execute(0, "ALTER USER vera CONNECTION LIMIT -1");
+            // Now she looks like a group.
+            execute(vera, "ALTER USER vera PASSWORD NULL");
+            try (Connection wall = as("wall", 0)) {
+                assertThat(TestCluster.query(wall, "SELECT current_setting('app.tenant', true) IS NULL"))
+                        .containsExactly("t");
+            }
+        } finally {
+            cluster.execute(0, "DROP USER vera, wall");
+        }
+    }
+
+    @Test
+    void nobodyIsNamedNone() {
+        assertFails("42939", () -> cluster.execute(0, "CREATE USER \"none\""));
+        assertFails("42939", () -> cluster.execute(0, "SET ROLE \"none\""));
+    }
+
+    @Test
+    void aCommitAsksAgainWhichPoliciesApply() throws SQLException {
+        create("asked");
+        cluster.execute(
+                0,
+                "CREATE USER cy PASSWORD 'x' IN ROLE reader; GRANT ALL ON asked TO cy; CREATE GROUP clerks; CREATE GROUP barred",
+                "CREATE POLICY clerks ON asked TO clerks USING (true)",
+                "CREATE POLICY barred ON asked AS RESTRICTIVE TO barred USING (false)",
+                "CREATE TABLE asked_ids (id int); GRANT ALL ON asked_ids TO cy");
+        for (List<String> givesAndTakes : List.of(
+                List.of("GRANT clerks TO cy", "REVOKE clerks FROM cy"),
+                List.of("GRANT admin TO cy", "REVOKE admin FROM cy"),
+                List.of("ALTER USER cy BYPASSRLS", "ALTER USER cy NOBYPASSRLS"),
+                List.of("REVOKE barred FROM cy; GRANT clerks TO cy", "GRANT barred TO cy"))) {
+            for (String write : List.of("UPDATE asked SET who = 'cy'", "INSERT INTO asked_ids SELECT id FROM asked")) {
+                cluster.execute(0, givesAndTakes.getFirst());
+                try (Connection cy = as("cy", 1)) {
+                    execute(cy, "BEGIN; " + write);
+                    cluster.execute(0, givesAndTakes.getLast());
+                    assertFails("42501", () -> execute(cy, "COMMIT"));
+                }
+            }
+        }
+        cluster.execute(0, "REVOKE barred FROM cy");
+        try (Connection cy = as("cy", 1)) {
+            execute(cy, "BEGIN; INSERT INTO asked_ids SELECT id FROM asked WHERE who IS DISTINCT FROM 'cy'");
+            cluster.execute(0, "ALTER USER cy BYPASSRLS; REVOKE clerks FROM cy");
+            execute(cy, "COMMIT");
+        }
+        assertThat(cluster.query(0, "SELECT count(*) FROM asked_ids")).containsExactly("3");
+    }
+
+    @Test
+    void aSubscriptionSendsNoRowThatWasHiddenWhenItWasInserted() throws SQLException {
+        cluster.execute(
+                0,
+                "CREATE TABLE cards (card text); CREATE VIEW shown AS TABLE cards; CREATE SCHEMA vault",
+                "CREATE TABLE unrelated (n int)");
+        // The relation, the error, what hides the rows, and what shows them again.
+        for (List<String> trial : List.of(
+                List.of("cards", "42501", "REVOKE SELECT ON cards FROM reader", "GRANT SELECT ON cards TO reader"),
+                List.of(
+                        "cards",
+                        "55000",
+                        "ALTER TABLE cards ENABLE ROW LEVEL SECURITY",
+                        "ALTER TABLE cards DISABLE ROW LEVEL SECURITY"),
+                List.of(
+                        "cards",
+                        "42P01",
+                        "ALTER TABLE cards SET SCHEMA vault",
+                        "ALTER TABLE vault.cards SET SCHEMA public"),
+                List.of(
+                        "shown",
+                        "55000",
+                        "CREATE OR REPLACE VIEW shown AS SELECT * FROM cards WHERE card = ''",
+                        "CREATE OR REPLACE VIEW shown AS TABLE cards"))) {
+            try (Connection ada = as("ada", 0);
+                    Connection watcher = cluster.connect(0)) {
+                execute(watcher, "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE TABLE unrelated FROM NOW");
+                execute(ada, "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE TABLE %s FROM NOW".formatted(trial.getFirst()));
+                cluster.execute(
+                        0,
+                        "GRANT INSERT ON unrelated TO ada",
+                        "INSERT INTO cards VALUES ('open')",
+                        "REVOKE INSERT ON unrelated FROM ada");
+                assertThat(TestCluster.query(ada, "FETCH 1 FROM c")).containsExactly("open");
+                cluster.execute(
+                        0,
+                        "SET search_path = public, vault",
+                        trial.get(2),
+                        "INSERT INTO cards VALUES ('raw')",
+                        "DELETE FROM cards",
+                        trial.get(3),
+                        "INSERT INTO unrelated VALUES (1)");
+                // So her next step passes over all of these commits.
+                assertThat(TestCluster.query(watcher, "FETCH 1 FROM c")).containsExactly("1");
+                assertFails(trial.get(1), () -> TestCluster.query(ada, "FETCH 1 FROM c"));
+            }
+        }
+    }
+
+    @Test
+    void aCheckOfKeysShowsNothingOfHiddenRows() throws SQLException {
+        cluster.execute(
+                0,
+                "CREATE TABLE probed (id int PRIMARY KEY, who text); INSERT INTO probed VALUES (-1, 'bob'), (-2, 'bob')",
+                "CREATE POLICY own ON probed USING (who = current_user); ALTER TABLE probed OWNER TO ada",
+                "ALTER TABLE probed ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY");
+        try (Connection ada = as("ada", 1)) {
+            execute(ada, "INSERT INTO probed SELECT x, 'ada' FROM generate_series(1, 70000) x");
+            String probes = "SELECT max(tasks) > 0 FROM system.queries WHERE text LIKE '-- Checking% probed'";
+            assertThat(cluster.query(1, probes)).containsExactly("t");
+            assertThat(TestCluster.query(ada, probes)).containsExactly("f");
+        }
+        cluster.execute(
+                0,
+                "CREATE TABLE twice AS SELECT 'bob' AS who UNION ALL SELECT 'bob'; ALTER TABLE twice OWNER TO ada",
+                "ALTER TABLE twice ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY");
+        try (Connection ada = as("ada", 1)) {
+            assertThat(assertFails("23505", () -> execute(ada, "ALTER TABLE twice ADD UNIQUE (who)")))
+                    .doesNotContain("bob");
+        }
+    }
+
     private static void create(String table) throws SQLException {
         cluster.execute(0, """
                 CREATE TABLE %1$s (id int, who text) PARTITION BY HASH (id) PARTITIONS 32;

@@ -66,6 +66,7 @@ final class Slapd implements AutoCloseable {
                 security simple_bind=128
                 database mdb
                 directory FOLDER
+                dbnosync
                 suffix "%s"
                 rootdn "%s"
                 rootpw "%s"
@@ -109,6 +110,28 @@ final class Slapd implements AutoCloseable {
                 "mail: " + name + "@old.example",
                 "userPassword: " + name + "-pw");
         Stream.of(groups).forEach(group -> setMember(group, person(name), true));
+    }
+
+    /** Without an address, which could have only ASCII. The password is "pw". */
+    void hireUnlisted(String name, String group) {
+        add(
+                "dn: " + person(name),
+                "objectClass: inetOrgPerson",
+                "uid: " + name,
+                "cn: " + name,
+                "sn: " + name,
+                "userPassword: pw");
+        setMember(group, person(name), true);
+    }
+
+    /** Makes so many new groups of one member. A search by anyone but the root gives at most 500 entries. */
+    void addGroupsOf(String member, int count) {
+        change(ldap -> {
+            for (int number = 0; number < count; number++) {
+                String name = "list" + number;
+                ldap.add("dn: " + group(name), "objectClass: groupOfNames", "cn: " + name, "member: " + member);
+            }
+        });
     }
 
     void addGroup(String name) {
