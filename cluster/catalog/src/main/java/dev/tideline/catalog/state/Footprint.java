@@ -240,6 +240,7 @@ public final class Footprint {
                     Premise.KeysChecked _,
                     Premise.HoldsLock _,
                     Premise.SameMeaning _,
+                    Premise.SameDefinition _,
                     Premise.Granted _,
                     Premise.GrantedColumn _,
                     Premise.SamePolicies _,
