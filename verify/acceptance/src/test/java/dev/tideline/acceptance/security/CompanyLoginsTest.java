@@ -229,7 +229,7 @@ class CompanyLoginsTest extends SecuredCluster {
             assertThat(run(urlOf(2, "max"), "SELECT pg_has_role('late', 'USAGE')"))
                     .containsExactly("t");
             slapd.delete(Slapd.person("zoe"));
-            awaitRows("SELECT 1 WHERE NOT EXISTS (SELECT FROM system.members WHERE user_name = 'zoe@firm.example')");
+            awaitRows("SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM system.members WHERE user_name = 'zoe@firm.example')");
         } finally {
             CLUSTER.execute(0, alter.formatted(Slapd.ROOT, Slapd.ROOT_PASSWORD));
         }
