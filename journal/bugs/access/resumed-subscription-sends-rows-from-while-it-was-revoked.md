@@ -10,7 +10,7 @@ In short: Rights were asked only at the ends of a step, and one that follows ins
 
 **Cause.** `CommitReader` bound the query again in the state at the end of each step. The inserts within the step may be gone by then.
 
-**Fix.** A node remembers, with each recent insert, the users, grants, views and table definition of its commit (`Definitions`). The query is bound again under each that differs from both ends, and ends as it would have then. Other subscriptions read only their ends.
+**Fix.** A node remembers, with each recent insert, the users, grants, views and table definition of its commit (`PastDefinitions`). The query is bound again under each that differs from both ends, and ends as it would have then. Other subscriptions read only their ends.
 
 **Test.** `PoliciesOnAClusterTest.aSubscriptionSendsNoRowThatWasHiddenWhenItWasInserted`, with a revoke, row security, a move to another schema and a replaced view.
 

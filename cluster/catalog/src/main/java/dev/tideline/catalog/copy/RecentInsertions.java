@@ -1,8 +1,8 @@
 package dev.tideline.catalog.copy;
 
 import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.Definitions;
 import dev.tideline.catalog.state.Insertion;
+import dev.tideline.catalog.state.PastDefinitions;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -27,12 +27,12 @@ public final class RecentInsertions {
     private record Noted(Place start, long bytes) {}
 
     /** An insert, and the definitions and rights at its commit. It has no table if that commit also dropped it. */
-    private record Kept(Insertion insertion, Definitions definitions, Optional<Table> table) {}
+    private record Kept(Insertion insertion, PastDefinitions definitions, Optional<Table> table) {}
 
     // All are guarded by this object.
     private final ArrayDeque<Noted> oldestFirst = new ArrayDeque<>();
     private final Map<Place, Kept> byStart = new HashMap<>();
-    private Definitions latest = new Definitions(CatalogState.EMPTY);
+    private PastDefinitions latest = new PastDefinitions(CatalogState.EMPTY);
     private long bytes;
     private long forgotten;
 
@@ -40,7 +40,7 @@ public final class RecentInsertions {
     public synchronized void add(List<Insertion> insertions, CatalogState state) {
         for (Insertion insertion : insertions) {
             boolean isRedefined = !latest.holdIn(state);
-            latest = isRedefined ? new Definitions(state) : latest;
+            latest = isRedefined ? new PastDefinitions(state) : latest;
             Noted noted = new Noted(start(insertion), bytes(insertion) + (isRedefined ? latest.bytes() : 0));
             oldestFirst.add(noted);
             byStart.put(
@@ -66,7 +66,7 @@ public final class RecentInsertions {
             forgetOldest();
         }
         if (oldestFirst.isEmpty()) {
-            latest = new Definitions(CatalogState.EMPTY);
+            latest = new PastDefinitions(CatalogState.EMPTY);
         }
     }
 

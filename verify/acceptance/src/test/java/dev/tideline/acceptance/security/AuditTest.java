@@ -90,7 +90,9 @@ class AuditTest {
                 "CREATE SCHEMA books; CREATE USER clerk; CREATE USER heir",
                 many.stream().map(name -> "CREATE TABLE " + name + " (n int)").collect(Collectors.joining(";")),
                 "CREATE TABLE books.zed (n int); CREATE VIEW books.seen AS TABLE books.zed; ALTER TABLE books.zed OWNER TO clerk",
-                many.stream().limit(210).collect(Collectors.joining(" UNION ALL TABLE ", "TABLE ", " UNION ALL TABLE books.zed")));
+                many.stream()
+                        .limit(210)
+                        .collect(Collectors.joining(" UNION ALL TABLE ", "TABLE ", " UNION ALL TABLE books.zed")));
         List<String> wide = List.of(
                 "GRANT SELECT ON ALL TABLES IN SCHEMA books TO PUBLIC",
                 "REASSIGN OWNED BY clerk TO heir",

@@ -7,7 +7,7 @@ import org.pcollections.PSortedMap;
  * What decided, at one commit, what a view meant and who could read what. It keeps no table's segments, and so is cheap to
  * remember. Immutable.
  */
-public final class Definitions {
+public final class PastDefinitions {
     private static final long BYTES_OF_A_CHANGE = 2000;
     private static final long BYTES_OF_AN_ENTRY = 48;
 
@@ -17,7 +17,7 @@ public final class Definitions {
     private final Users users;
     private final PSortedMap<String, byte[]> aggregates;
 
-    public Definitions(CatalogState state) {
+    public PastDefinitions(CatalogState state) {
         version = state.version();
         views = state.views;
         registry = state.registry;
