@@ -16,7 +16,6 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
 import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.bind.ColumnLists;
-import dev.tideline.sql.bind.ConflictAction;
 import dev.tideline.sql.bind.ConversionBinder;
 import dev.tideline.sql.bind.CorrectionBinder;
 import dev.tideline.sql.bind.Defaults;
@@ -331,14 +330,16 @@ public final class Planner {
     }
 
     /**
-     * A stored query, as {@link PortableText} spells it. It was written in the context's zone.
+     * Binds a stored query in order to spell it anew.
      *
      * @param function present if the query is the body of one
+     * @param writtenIn the context's zone, or empty to leave its times as they are
      */
-    public String portable(
+    public PortableText portable(
             String query,
             boolean hasOldGrammar,
             Optional<SqlFunction> function,
+            Optional<Zone> writtenIn,
             Predicate<RelationName> isOverloaded,
             Context context) {
         return DeepStack.call(() -> SessionZone.during(context.timeZone(), () -> {
@@ -346,14 +347,9 @@ public final class Planner {
                     stored(query, hasOldGrammar),
                     context.names(),
                     name -> context.aggregates().apply(name).isPresent());
-            PortableText text = new PortableText(query, context.timeZone(), isOverloaded);
-            rehearse(_ -> new TypedExpression.Untyped(null), context, rehearsal -> {
-                text.watch(rehearsal);
-                function.ifPresentOrElse(
-                        own -> FunctionBody.check(rehearsal, own.name().name(), own.head(), tree),
-                        () -> QueryBinder.rehearse(rehearsal, tree));
-            });
-            return text.text();
+            PortableText text = new PortableText(query, tree, writtenIn, isOverloaded);
+            rehearse(_ -> new TypedExpression.Untyped(null), context, rehearsal -> text.bind(rehearsal, function));
+            return text;
         }));
     }
 
@@ -495,18 +491,18 @@ public final class Planner {
         QueryNode parts = resolved(insert.parts().tree(), resolver);
         QueryNode source = resolved(insert.source().tree(), resolver);
         Optional<OnConflict> onConflict = insert.onConflict().map(clause -> resolved(clause, resolver));
-        AtomicReference<ConflictAction> action = new AtomicReference<>();
+        AtomicReference<UpsertBinder.Upsert> last = new AtomicReference<>();
         java.util.function.Function<Binding, Plan> bind = binding -> {
             UpsertBinder.Upsert upsert = new UpsertBinder(binding, parts, insert.table(), onConflict)
                     .bind(source, insert.columns(), insert.returning());
-            action.set(upsert.action());
+            last.set(upsert);
             return upsert.rows();
         };
         Plan rows = guarded(insert.parts(), context, () -> {
             settleTypes(parameters, context, bind::apply);
             return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));
         });
-        return new UpsertBinder.Upsert(rows, action.get());
+        return new UpsertBinder.Upsert(rows, last.get().action(), last.get().givenColumns());
     }
 
     private Plan plan(Statement.Correct statement, Context context, Parameters parameters) {

@@ -262,7 +262,11 @@ public final class Gateway implements Database {
 
         @Override
         public long tableToLock(String name, CatalogLock.Mode mode, Caller caller) {
-            try (StatementSnapshot view = snapshots.latest(caller, AccessControl.toRead(caller))) {
+            Rights rights = AccessControl.toRead(caller);
+            // A look at a later state would move a REPEATABLE READ block's deletes out of its own snapshot.
+            try (StatementSnapshot view = changes.tablesWritten().isEmpty()
+                    ? snapshots.latest(caller, rights)
+                    : snapshots.next(caller, rights)) {
                 CatalogObject table = view.names().existing(name);
                 Permissions permissions = view.names().viewer().permissions();
                 if (table.kind() != CatalogObject.Kind.TABLE) {

@@ -4,11 +4,15 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.plan.function.CatalogFunctions;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SessionActivity;
+import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.OperatorTask;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.syntax.TableNames;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +51,7 @@ public final class Session implements AutoCloseable {
     public Session(Database database, Account account, Client client, Map<String, String> startup) {
         this.database = database;
         this.caller = new Database.Caller(account, new Settings(account.defaultSettings(), startup), client);
-        caller.settings().locks().attach(database.locks());
+        caller.settings().locks().attach(database.locks(), account.id());
     }
 
     public Settings settings() {
@@ -163,8 +167,13 @@ public final class Session implements AutoCloseable {
     /** Starts a statement that returns rows. Any other is left for {@link #execute}. */
     public Optional<Rows> open(Request request) {
         beginStatement(request.statement());
+        if (!mayOvertakeInserts(request.statement())) {
+            checkRows();
+        }
         if (EffectCalls.in(request.statement()).orElse(null) instanceof EffectCalls calls) {
-            return Optional.of(calls.make(block.read(request.partHere(calls.query())), this::bringAbout));
+            return Optional.of(calls.make(
+                    block.read(request.partHere(calls.query())),
+                    (effect, arguments) -> bringAbout(effect, arguments, request)));
         }
         return switch (request.statement()) {
             case Statement.Read _, Statement.Explain _ -> Optional.of(block.read(request));
@@ -174,6 +183,13 @@ public final class Session implements AutoCloseable {
             case Statement.Operate _ -> Optional.of(block.operate(request));
             case Statement.SessionCommand _, Statement.Change _ -> Optional.empty();
         };
+    }
+
+    /** Any other must wait for the errors that earlier INSERTs have coming. A load id decides what those are. */
+    private static boolean mayOvertakeInserts(Statement statement) {
+        return statement instanceof Statement.Insert
+                || statement instanceof Statement.Commit
+                || (statement instanceof Statement.SetSetting set && set.name().equals(Setting.LOAD_ID.label));
     }
 
     /**
@@ -306,7 +322,10 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    private @Nullable Object bringAbout(EffectCalls.Effect effect, List<@Nullable Object> arguments) {
+    private @Nullable Object bringAbout(EffectCalls.Effect effect, List<@Nullable Object> arguments, Request request) {
+        if (effect == EffectCalls.Effect.SETVAL) {
+            return setSequence(arguments, request);
+        }
         if (effect.name().contains("ADVISORY")) {
             return AdvisoryCalls.make(effect, arguments, settings().locks(), caller.client());
         }
@@ -326,6 +345,22 @@ public final class Session implements AutoCloseable {
                 Long.valueOf(1).equals(arguments.get(2)),
                 () -> false);
         return settings().get((String) first);
+    }
+
+    private @Nullable Long setSequence(List<@Nullable Object> arguments, Request request) {
+        if (!(arguments.getFirst() instanceof String name
+                && arguments.get(1) instanceof Long value
+                && arguments.getLast() instanceof Long last)) {
+            return null;
+        }
+        ObjectStatement change = new ObjectStatement.SetSequence(
+                TableNames.of(CatalogFunctions.nameParts(name)), value, arguments.size() == 2 || last == 1);
+        try {
+            block.write(request.partHere(new Statement.ChangeObjects(change)), () -> false);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return value;
     }
 
     private TransactionBlock block() {
