@@ -10,7 +10,7 @@ In short: leaving took away the groups with whose rights her views read.
 
 **Cause.** `DirectoryRules.follow` left a leaver in no linked group.
 
-**Fix.** She keeps her last groups. She can run nothing, her members do not inherit them, and they go if an admin takes her out of the directory.
+**Fix.** She keeps her last groups. She can run nothing, is not listed in them, her members do not inherit them, and they go if an admin takes her out of the directory.
 
 **Test.** `CompanyLoginsTest.aLeaversViewsKeepTheRightsOfHerGroupsAndNobodyElseDoes`.
 

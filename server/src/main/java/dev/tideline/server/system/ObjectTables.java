@@ -294,8 +294,7 @@ final class ObjectTables {
 
     private static Stream<Membership> memberships(Users users) {
         return users.byName().values().stream()
-                .flatMap(user ->
-                        user.groups().stream().map(group -> new Membership(Grantees.name(group, users), user)));
+                .flatMap(user -> users.groupsOf(user).map(group -> new Membership(Grantees.name(group, users), user)));
     }
 
     private static String kind(Column column) {

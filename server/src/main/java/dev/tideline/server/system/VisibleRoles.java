@@ -75,7 +75,7 @@ final class VisibleRoles {
                         (user.verifier().isPresent()
                                         || user.attributes().person().isPresent())
                                 && user.attributes().mayLogIn(),
-                        Stream.concat(user.roles().stream().map(Grantees::of), user.groups().stream())
+                        Stream.concat(user.roles().stream().map(Grantees::of), users.groupsOf(user))
                                 .toList(),
                         user.attributes(),
                         users.limits().stream()

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 record DirectoryRules(Users users) {
     /** A person has no password here, since that would outlast their leaving. */
     User link(User user, Optional<Profile.DirectoryEntry> entry) {
-        User linked = user.withGroups(user.attributes().hasLeft() ? unlinkedGroups(user) : user.groups().stream())
+        User linked = user.withGroups(users.groupsOf(user))
                 .withProfile(user.attributes().withEntry(entry));
         return entry.isPresent() ? linked.withVerifier(Optional.empty()) : linked;
     }

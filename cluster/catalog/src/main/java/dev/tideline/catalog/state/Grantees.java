@@ -87,9 +87,7 @@ public final class Grantees {
         }
         return users.find(grantee).stream()
                 .flatMap(user -> Stream.concat(
-                        user.attributes().hasLeft() && !isItself
-                                ? new DirectoryRules(users).unlinkedGroups(user)
-                                : user.groups().stream(),
+                        isItself ? user.groups().stream() : users.groupsOf(user),
                         user.roles().stream().map(Grantees::of)))
                 .toList();
     }

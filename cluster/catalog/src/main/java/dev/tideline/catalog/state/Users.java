@@ -232,6 +232,11 @@ public record Users(
         return linked;
     }
 
+    /** Those that the user is directly in. A leaver's last linked groups are only for what it owns, and do not count. */
+    public Stream<Long> groupsOf(User user) {
+        return user.attributes().hasLeft() ? new DirectoryRules(this).unlinkedGroups(user) : user.groups().stream();
+    }
+
     /** Whether the catalog has yet to hear this. */
     public boolean isNews(FollowDirectory found) {
         User old = byName.get(found.name());
