@@ -133,3 +133,23 @@ SELECT count(*) FROM copied
 SELECT conname, contype, conkey, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid IN ('copied'::regclass, 'multi'::regclass) AND contype <> 'n'
 SELECT indexrelid::regclass::text, indisunique, indisprimary FROM pg_index WHERE indrelid = 'multi'::regclass
 DROP TABLE kv, multi, many, late, copied
+-- A primary key in GROUP BY stands for its table's columns.
+CREATE TABLE hauler (id int, zone text, name text, bias float8, doc json, took interval, tags text[], code int UNIQUE, PRIMARY KEY (id, zone))
+CREATE TABLE haul (hauler int, kg int)
+INSERT INTO hauler VALUES (1, 'n', 'north', '-0', '{"a":  1}', '24 hours', '{x,NULL}', 1), (2, 'n', NULL, 0.1, NULL, NULL, NULL, 2)
+INSERT INTO haul VALUES (1, 2), (1, 3), (2, 7), (9, 1)
+SELECT h.id, h.name, sum(kg) FROM hauler h JOIN haul ON hauler = h.id GROUP BY h.id, zone ORDER BY name
+SELECT h.*, count(*) FROM hauler h RIGHT JOIN haul ON hauler = h.id GROUP BY 1, 2
+SELECT bias::text, doc::text, took::text, to_jsonb(h) - 'bias' FROM hauler h GROUP BY id, zone HAVING length(name) > 1
+SELECT id, (SELECT sum(kg) FROM haul WHERE hauler = code), rank() OVER (ORDER BY name) FROM hauler GROUP BY zone, id
+SELECT name, kg, grouping(kg), count(*) FROM hauler JOIN haul ON hauler = id GROUP BY id, zone, ROLLUP (kg)
+SELECT name, count(*) FROM hauler GROUP BY id, zone, ROLLUP (name)
+SELECT name FROM hauler GROUP BY id
+SELECT name FROM hauler GROUP BY code
+SELECT name FROM hauler GROUP BY id, ROLLUP (zone)
+SELECT b.name FROM hauler a, hauler b GROUP BY a.id, a.zone
+SELECT kg FROM hauler JOIN haul ON hauler = id GROUP BY id, zone
+SELECT grouping(name) FROM hauler GROUP BY id, zone
+CREATE VIEW hauler_codes AS SELECT id, max(code) AS code FROM hauler GROUP BY id, zone ORDER BY code
+SELECT * FROM hauler_codes
+DROP TABLE hauler, haul CASCADE

@@ -41,6 +41,10 @@ final class Block {
 
     private Relation ungrouped;
     private Map<Expression, Expression> groupKeys = Map.of();
+
+    /** The value in a group of each column that follows from a primary key. */
+    private Map<Expression, Expression> followingColumns = Map.of();
+
     private final Map<ExpressionNode, Expression> alreadyBound = new IdentityHashMap<>();
     private final List<Map.Entry<ExpressionNode, Expression>> boundByText = new ArrayList<>();
     private final Map<List<Object>, Expression> firstBindings = new HashMap<>();
@@ -204,6 +208,10 @@ final class Block {
         remember(bound);
     }
 
+    void setFollowingColumns(Map<Expression, Expression> values) {
+        followingColumns = values;
+    }
+
     List<Expression> identity(java.util.function.Function<Relation, Relation.With> finder) {
         if (identity == null) {
             Relation.With identified = finder.apply(relation);
@@ -294,6 +302,10 @@ final class Block {
         if (ungrouped.has((Reference) expression)) {
             if (relation.binding().mergedColumns().get(expression) instanceof Expression ofSides) {
                 return overGroups(ofSides);
+            }
+            if (followingColumns.get(expression) instanceof Expression following) {
+                relation.binding().lookups().noteRelianceOnKey();
+                return following;
             }
             String name = ungrouped
                     .plan()

@@ -5,6 +5,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Zeros;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
@@ -23,6 +24,8 @@ import dev.tideline.sql.tree.GroupingNode.GroupingSets;
 import dev.tideline.sql.tree.GroupingNode.Keys;
 import dev.tideline.sql.tree.GroupingNode.Rollup;
 import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.tree.SyntaxNode;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,7 +62,8 @@ final class GroupBy {
         this.items = items;
     }
 
-    void apply(List<GroupingNode> clause, List<FunctionCall> aggregates) {
+    /** @param later the clauses that are about the groups */
+    void apply(List<GroupingNode> clause, List<FunctionCall> aggregates, List<SyntaxNode> later) {
         manySets = clause.stream().anyMatch(element -> !(element instanceof Keys));
         List<Set<Integer>> sets = List.of(Set.of());
         for (GroupingNode element : clause) {
@@ -84,6 +88,12 @@ final class GroupBy {
             }
         }
 
+        int written = keys.size();
+        List<Expression> following =
+                scope.binding().lookups().keyedColumns().following(keysOfAll(sets), scope, items, later, aggregates);
+        following.forEach(column -> keys.add(asSpelled(column)));
+        sets = product(sets, List.of(Set.copyOf(Plans.positions(written, keys.size()))));
+
         Relation rows = scope.block().relation();
         List<Measure> linedUp = measures.stream()
                 .map(measure -> SharedTies.settle(measure, measures))
@@ -101,6 +111,28 @@ final class GroupBy {
                 bound.put(node, compound.value(part -> values.get(keys.size() + measures.indexOf(part)))));
         groupingIndexes.forEach((node, index) -> bound.put(node, values.get(keys.size() + measures.size() + index)));
         scope.block().group(groups.relation(), keyValues, bound, manySets);
+        scope.block()
+                .setFollowingColumns(IntStream.range(0, following.size())
+                        .boxed()
+                        .collect(Collectors.toMap(
+                                following::get,
+                                at -> Coercions.cast(
+                                        values.get(written + at),
+                                        following.get(at).type()))));
+    }
+
+    private Set<Expression> keysOfAll(List<Set<Integer>> sets) {
+        return sets.getFirst().stream()
+                .filter(key -> sets.stream().allMatch(set -> set.contains(key)))
+                .map(keys::get)
+                .collect(Collectors.toSet());
+    }
+
+    /** As a key, a zero would lose its sign, and some types can be none. */
+    private static Expression asSpelled(Expression column) {
+        return column.type().isItsOwnKey() && !Zeros.mayBeSignedIn(column.type())
+                ? column
+                : Coercions.cast(column, Type.TEXT);
     }
 
     /** One set's groups, with values for all keys (NULL for those left out), all measures and all GROUPING calls. */

@@ -65,6 +65,8 @@ public final class Lookups {
     private final Set<String> aggregatesNamed = new TreeSet<>();
     private final Deque<Namespace.View> openViews = new ArrayDeque<>();
     private boolean hasAskedOfSession;
+    private final KeyedColumns keyedColumns = new KeyedColumns();
+    private boolean reliesOnKey;
     private boolean hasQueryInText;
     private int mostOutputs = MOST_OUTPUTS;
 
@@ -288,6 +290,7 @@ public final class Lookups {
                                         null, scanned.table().column(ordinal).type()))
                         .toList());
         requireWhenRead(rows.fields(), scanned.ordinals(), access);
+        keyedColumns.noteTable(scanned, rows);
         return rows;
     }
 
@@ -330,10 +333,23 @@ public final class Lookups {
         hasQueryInText = true;
     }
 
-    /** Names inside a quoted query could not follow a renaming. */
+    KeyedColumns keyedColumns() {
+        return keyedColumns;
+    }
+
+    void noteRelianceOnKey() {
+        reliesOnKey = true;
+    }
+
+    /** Names inside a quoted query could not follow a renaming. A key can be dropped, and a dump makes it after the views. */
     public void requireStorable() {
         if (hasQueryInText) {
             throw SqlException.notSupported("crosstab in a view, a function or a policy");
+        }
+        if (reliesOnKey) {
+            throw new SqlException(
+                    SqlState.NOT_SUPPORTED,
+                    "In a view, a function or a policy, a primary key does not stand for its table's other columns. List them in GROUP BY too.");
         }
     }
 

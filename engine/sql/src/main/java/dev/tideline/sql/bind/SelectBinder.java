@@ -66,18 +66,20 @@ final class SelectBinder {
             new Subqueries(scope).restrict(select.where(), "WHERE");
         }
         List<Item> items = items(scope, select);
-        List<FunctionCall> aggregates = Stream.of(
+        List<SyntaxNode> later = Stream.of(
                         select.items().stream(),
                         Stream.ofNullable(select.having()),
                         Stream.ofNullable(select.qualify()),
                         select.windows().stream().map(Select.NamedWindow::window),
                         ordering.keys().stream())
                 .<SyntaxNode>flatMap(clause -> clause)
+                .toList();
+        List<FunctionCall> aggregates = later.stream()
                 .flatMap(clause -> AggregateCalls.find(clause, scope.binding()).stream())
                 .toList();
         if (!select.groupBy().isEmpty() || select.having() != null || !aggregates.isEmpty()) {
             new RowsInOutputs(scope).expandKeys(select.groupBy(), items);
-            new GroupBy(scope, items).apply(select.groupBy(), aggregates);
+            new GroupBy(scope, items).apply(select.groupBy(), aggregates, later);
         }
         if (select.having() != null) {
             new Subqueries(scope).restrict(select.having(), "HAVING");

@@ -165,6 +165,12 @@ class DefinitionRacesTest {
     }
 
     @Test
+    void noViewRestsOnAKeyThatCouldBeDropped() throws SQLException {
+        cluster.execute(0, "CREATE TABLE named (id int PRIMARY KEY, name text)", "SELECT name FROM named GROUP BY id");
+        assertFails("0A000", () -> cluster.execute(0, "CREATE VIEW names AS SELECT name FROM named GROUP BY id"));
+    }
+
+    @Test
     void aUsersOptionsAreAllHeeded() throws SQLException {
         assertFails("42601", () -> cluster.execute(0, "CREATE USER twice IN ROLE reader IN ROLE writer"));
         assertFails("42601", () -> cluster.execute(0, "CREATE USER twice NOLOGIN LOGIN"));

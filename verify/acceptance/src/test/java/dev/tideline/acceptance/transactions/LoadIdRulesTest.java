@@ -190,10 +190,12 @@ class LoadIdRulesTest extends SharedCluster {
                     n SMALLINT DEFAULT 2, unused INTEGER)
                 """);
         first.query("ALTER TABLE id_c ALTER n TYPE DECIMAL(30,3)");
-        for (String drop : List.of("DROP currency", "DROP rate, DROP n", "ALTER unused SET DEFAULT 9, DROP unused")) {
+        for (String drop : List.of(
+                "DROP currency", "DROP rate, DROP n", "ALTER unused SET DEFAULT 9; ALTER TABLE id_c DROP unused")) {
             String load = "SET tideline.load_id = '" + drop + "'; INSERT INTO id_c (x) VALUES (1), (2)";
             assertThat(first.query(load)).isEqualTo("SET, INSERT 0 2, I");
-            assertThat(first.query("ALTER TABLE id_c " + drop)).isEqualTo("ALTER TABLE, I");
+            assertThat(first.query("ALTER TABLE id_c " + drop))
+                    .isEqualTo("ALTER TABLE, ".repeat(drop.split(";", -1).length) + "I");
 
             assertThat(second.query(load)).as(drop).isEqualTo("SET, INSERT 0 0, I");
             assertThat(second.query(load.replace("(2)", "(3)"))).as(drop).endsWith("error 23505, I");

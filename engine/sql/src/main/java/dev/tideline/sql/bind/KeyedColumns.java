@@ -1,0 +1,83 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.table.Index;
+import dev.tideline.plan.Expression;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.SyntaxNode;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** As in PostgreSQL, a query that groups by a table's primary key may name its other columns. One statement's. */
+final class KeyedColumns {
+    /** The variables of the primary key, by that of each column of its table. */
+    private final Map<Expression, List<Expression>> keys = new HashMap<>();
+
+    /** The rows have a field for each of the table's ordinals. */
+    void noteTable(Namespace.Scanned scanned, Result rows) {
+        for (Index index : scanned.table().keys()) {
+            if (index.isPrimaryKey() && scanned.ordinals().containsAll(index.columns())) {
+                List<Expression> values = rows.values();
+                List<Expression> key = index.columns().stream()
+                        .map(ordinal -> values.get(scanned.ordinals().indexOf(ordinal)))
+                        .toList();
+                values.stream().filter(Expression.Reference.class::isInstance).forEach(value -> keys.put(value, key));
+            }
+        }
+    }
+
+    /**
+     * The columns that are no keys, but have one value in each group, and that the clauses may name outside their aggregates.
+     *
+     * @param grouped the keys that every grouping set has
+     */
+    List<Expression> following(
+            Set<Expression> grouped,
+            Scope scope,
+            List<SelectBinder.Item> items,
+            List<SyntaxNode> clauses,
+            List<? extends SyntaxNode> aggregates) {
+        if (keys.values().stream().noneMatch(grouped::containsAll)) {
+            return List.of();
+        }
+        Set<String> named = namesIn(clauses, aggregates);
+        Stream<Expression> starred = items.stream()
+                .flatMap(item -> Stream.ofNullable(item.expanded()))
+                .map(term -> term.value());
+        Stream<Expression> mentioned = scope.names().tables().entrySet().stream()
+                .sorted(Map.Entry.comparingByKey())
+                .flatMap(table -> table.getValue().stream()
+                        .filter(field -> named.contains(field.name()) || named.contains(table.getKey())))
+                .map(field -> field.term().value());
+        return Stream.concat(starred, mentioned)
+                .filter(value -> keys.containsKey(value) && grouped.containsAll(keys.get(value)))
+                .filter(value -> !grouped.contains(value))
+                .distinct()
+                .toList();
+    }
+
+    /** Of columns, and of tables whose whole rows are named. Subqueries count, since they may be correlated. */
+    private static Set<String> namesIn(List<SyntaxNode> clauses, List<? extends SyntaxNode> aggregates) {
+        Set<SyntaxNode> skipped = Collections.newSetFromMap(new IdentityHashMap<>());
+        skipped.addAll(aggregates);
+        Set<String> names = new HashSet<>();
+        for (Deque<SyntaxNode> pending = new ArrayDeque<>(clauses); !pending.isEmpty(); ) {
+            SyntaxNode node = pending.remove();
+            if (node instanceof ExpressionNode.ColumnName column) {
+                names.add(column.path().getLast());
+            } else if (node instanceof ExpressionNode.Star star && !star.table().isEmpty()) {
+                names.add(star.table().getLast());
+            } else if (!skipped.contains(node)) {
+                pending.addAll(node.children());
+            }
+        }
+        return names;
+    }
+}
