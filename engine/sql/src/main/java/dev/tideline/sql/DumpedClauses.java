@@ -19,10 +19,15 @@ public final class DumpedClauses {
     public static final String RETENTION = "tideline_retention";
 
     public static final String SORT_KEY = "tideline_sort_key";
+
+    /** Only the dumps of 0.2.0 have it. */
     public static final String IDENTITY = "tideline_identity";
 
     /** The SFUNC of every aggregate. */
     public static final String AGGREGATE = "tideline_aggregate";
+
+    /** pg_dump cannot take away what a new cluster's schema public gives. So a grant to this, and a role's name, revokes from that role. */
+    public static final String REVOKE_FROM = "tideline_revoke_from_";
 
     private DumpedClauses() {}
 

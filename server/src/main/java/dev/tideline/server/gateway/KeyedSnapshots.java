@@ -38,6 +38,11 @@ record KeyedSnapshots(Snapshots snapshots, KeyFinder finder, TableProbes probes)
         }
 
         @Override
+        public Optional<KeyedSnapshot> committedTable(long id) {
+            return committed().table(id).map(content -> new OneTable(this, content));
+        }
+
+        @Override
         public void close() {
             view.close();
         }
