@@ -310,6 +310,11 @@ public final class WriteSet implements AutoCloseable {
         staged = staged.plus(table, rows);
     }
 
+    /** Has a load id take some of the table's new rows for others, which differ from them by so much. */
+    public void correctChecksum(Table table, RowChecksum difference) {
+        staged = staged.plus(table, difference);
+    }
+
     /** Call before taking the snapshot of a statement that may {@link #delete}. */
     public void prepareToDelete() {
         deletes.keepFiles();

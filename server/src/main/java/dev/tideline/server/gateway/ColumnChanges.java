@@ -113,7 +113,7 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
         Optional<IdentityColumn> identity =
                 Identities.of(target.table(), write.view().state()).filter(own -> !given.contains(own.column()));
         UnaryOperator<Batch> numbering = identity.map(
-                        own -> write.identities().filling(target.table(), own, Identities.ANY_NUMBER, write.view()))
+                        own -> write.identities().filling(target.table(), own, Identities.ANY_NUMBER, true, write))
                 .orElse(UnaryOperator.identity());
         record Constant(Type type, Optional<Object> value) {}
         // A table may have 1,600 columns, and those with equal constants share one vector.

@@ -8,7 +8,10 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Vector;
+import dev.tideline.columns.table.RowChecks;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.bind.ColumnLists;
@@ -98,8 +101,15 @@ final class Identities {
         });
     }
 
-    /** Call while the snapshot is open. If there are more NULLs than the most, the statement has given one, and fails. */
-    UnaryOperator<Batch> filling(Table table, IdentityColumn identity, long most, StatementSnapshot view) {
+    /**
+     * Call while the snapshot is open. If there are more NULLs than the most, the statement has given one, and fails.
+     *
+     * @param areUntold whether each row is simply added, and its client hears of no value. Only then may a repeat draw others.
+     */
+    UnaryOperator<Batch> filling(
+            Table table, IdentityColumn identity, long most, boolean areUntold, WriteStatement write) {
+        StatementSnapshot view = write.view();
+        boolean mayBeRepeated = areUntold && !write.caller().loadIdOfCommit().isEmpty();
         AtomicLong left = new AtomicLong(most);
         boolean isCommitted = of(table, view.committed())
                 .filter(saved -> saved.generation() == identity.generation())
@@ -116,10 +126,24 @@ final class Identities {
             for (int index = 0; index < open.length; index++) {
                 values[open[index]] = drawn[index];
             }
-            List<Vector> columns = new ArrayList<>(rows.columns());
-            columns.set(identity.column(), new LongVector(values, null, values.length));
-            return new Batch(rows.size(), columns);
+            Batch numbered = with(rows, identity.column(), new LongVector(values, null, values.length));
+            if (mayBeRepeated && open.length > 0) {
+                // A bad row is for the write to report.
+                Tentative.value(() -> RowChecks.admit(table, numbered))
+                        .ifPresent(stored -> view.changes()
+                                .correctChecksum(
+                                        table,
+                                        RowChecksum.of(table, with(stored, identity.column(), given))
+                                                .minus(RowChecksum.of(table, stored))));
+            }
+            return numbered;
         };
+    }
+
+    private static Batch with(Batch rows, int column, Vector values) {
+        List<Vector> columns = new ArrayList<>(rows.columns());
+        columns.set(column, values);
+        return new Batch(rows.size(), columns);
     }
 
     boolean hasOwn() {

@@ -128,7 +128,7 @@ final class RowWrites {
                 plan,
                 listed,
                 action,
-                identity.map(column -> target.numbering(column, open)),
+                identity.map(column -> target.numbering(column, open, upsert.isEmpty())),
                 listed.isPresent() && !tellsOfRows && repeats.iterator().hasNext()
                         ? planner.rowsOfRepeats(insert, context, repeats)
                         : Optional.empty());
@@ -251,7 +251,7 @@ final class RowWrites {
         List<Column> columns = target.table().visibleColumns();
         UnaryOperator<Batch> complete = completing(name, target.table().visibleOrdinals(), request, write);
         UnaryOperator<Batch> number = target.identity()
-                .map(identity -> target.numbering(identity, Identities.ANY_NUMBER))
+                .map(identity -> target.numbering(identity, Identities.ANY_NUMBER, true))
                 .orElse(UnaryOperator.identity());
         return target.addRows(out -> {
             BatchFrames.read(

@@ -187,6 +187,10 @@ final class StatementSnapshot implements AutoCloseable {
                 .map(TableSnapshot::table);
     }
 
+    boolean hasNamedAType() {
+        return lookups.stream().anyMatch(lookup -> lookup.kind() == NameLookup.Kind.TYPE);
+    }
+
     boolean mayBeOld() {
         return mayBeOld;
     }

@@ -69,10 +69,11 @@ record WriteStatement(
     void define(Command command) {
         if (!alone.getAsBoolean()) {
             step(command);
-        } else if (command instanceof Command.CreateView create) {
+        } else if (command instanceof Command.CreateView create && !view.hasNamedAType()) {
             submitView(create);
-        } else if (command instanceof Command.ChangeObjects) {
-            // It goes by ids, so its lookups must be checked. The catalog itself looks up the names in the others.
+        } else if (command instanceof Command.ChangeObjects || command instanceof Command.CreateView) {
+            // It goes by ids or types, so its lookups must be checked. The catalog itself looks up the names in the
+            // others.
             step(command);
             endSteps();
         } else {

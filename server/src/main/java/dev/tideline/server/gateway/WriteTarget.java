@@ -77,8 +77,8 @@ final class WriteTarget {
     }
 
     /** Draws up to so many values, for rows that have NULL in the identity column. */
-    UnaryOperator<Batch> numbering(IdentityColumn identity, long most) {
-        return write.identities().filling(table(), identity, most, write.view());
+    UnaryOperator<Batch> numbering(IdentityColumn identity, long most, boolean areUntold) {
+        return write.identities().filling(table(), identity, most, areUntold, write);
     }
 
     /** Returns how many rows were added: none, if it is the whole transaction and proves to be a repeat. */

@@ -50,6 +50,10 @@ public record RowChecksum(
         return sum;
     }
 
+    public RowChecksum minus(RowChecksum less) {
+        return plus(new RowChecksum(-less.rows, -less.first, -less.second, -less.ofValues, -less.droppedDefaults));
+    }
+
     public RowChecksum plus(RowChecksum more) {
         return new RowChecksum(
                 rows + more.rows,

@@ -4,6 +4,7 @@ import dev.tideline.columns.table.Index;
 import dev.tideline.plan.Expression;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.SyntaxNode;
+import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -48,15 +49,15 @@ final class KeyedColumns {
             return List.of();
         }
         Set<String> named = namesIn(clauses, aggregates);
-        Stream<Expression> starred = items.stream()
-                .flatMap(item -> Stream.ofNullable(item.expanded()))
-                .map(term -> term.value());
-        Stream<Expression> mentioned = scope.names().tables().entrySet().stream()
+        Stream<TypedExpression> starred = items.stream().flatMap(item -> Stream.ofNullable(item.expanded()));
+        Stream<TypedExpression> mentioned = scope.names().tables().entrySet().stream()
                 .sorted(Map.Entry.comparingByKey())
                 .flatMap(table -> table.getValue().stream()
                         .filter(field -> named.contains(field.name()) || named.contains(table.getKey())))
-                .map(field -> field.term().value());
+                .map(Field::term);
         return Stream.concat(starred, mentioned)
+                .filter(TypedExpression.Typed.class::isInstance)
+                .map(TypedExpression::value)
                 .filter(value -> keys.containsKey(value) && grouped.containsAll(keys.get(value)))
                 .filter(value -> !grouped.contains(value))
                 .distinct()

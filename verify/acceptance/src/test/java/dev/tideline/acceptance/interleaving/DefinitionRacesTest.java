@@ -128,6 +128,21 @@ class DefinitionRacesTest {
     }
 
     @Test
+    void blocksThatOnlyAppendLockNothingAtTheirCommits() throws SQLException {
+        cluster.execute(0, "CREATE TABLE appended (id serial, note text)");
+        try (Connection first = cluster.connect(0);
+                Connection second = cluster.connect(0)) {
+            for (Connection block : List.of(first, second)) {
+                run(block, "SET lock_timeout = '20s'", "BEGIN", "LOCK appended IN ROW EXCLUSIVE MODE");
+                run(block, "INSERT INTO appended (note) VALUES ('a') RETURNING id");
+            }
+            run(first, "COMMIT");
+            run(second, "COMMIT");
+        }
+        assertThat(cluster.query(0, "SELECT count(DISTINCT id) FROM appended")).containsExactly("2");
+    }
+
+    @Test
     void aConversionIsNoUpdate() throws SQLException {
         cluster.execute(
                 0,

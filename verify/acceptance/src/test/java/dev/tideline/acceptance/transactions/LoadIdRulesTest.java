@@ -69,6 +69,28 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(CLUSTER.query(3, "SELECT count(*) FROM id_c")).containsExactly("2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PRIMARY KEY"})
+    void aRepeatMayDrawOtherIdentitiesUnlessItIsToldOfThem(String key, @TempDir Path folder)
+            throws IOException, SQLException {
+        first.query("CREATE TABLE id_c (n SERIAL " + key + ", t VARCHAR(3))");
+        String insert = setId + "INSERT INTO id_c (t) VALUES ('a     '), ('b')";
+        assertThat(first.query(insert)).isEqualTo("SET, INSERT 0 2, I");
+
+        assertThat(second.query(insert)).isEqualTo("SET, INSERT 0 0, I");
+        assertThat(load(Files.writeString(folder.resolve("same.csv"), "t\nb\n\"a  \"\n"))
+                        .output())
+                .startsWith("Added no rows");
+        for (String other : List.of(
+                insert.replace("'b'", "'c'"),
+                insert + " RETURNING n",
+                insert + "; SELECT n FROM id_c",
+                setId + "INSERT INTO id_c VALUES (DEFAULT, 'a  '), (99, 'b')")) {
+            assertThat(second.query(other)).as(other).endsWith("error 23505, I");
+        }
+        assertThat(CLUSTER.query(3, "SELECT n FROM id_c")).containsExactlyInAnyOrder("1", "2");
+    }
+
     @Test
     void whoeverSendsThem() throws IOException, SQLException {
         first.query("CREATE USER id_writer PASSWORD 'p' IN ROLE writer; GRANT INSERT ON id_a TO id_writer");
