@@ -129,6 +129,7 @@ record WriteStatement(
 
     /** For a statement that is the whole transaction. */
     void submit(Command command) {
+        view.traceDrop(command);
         caller.submit(command, rights, catalog);
     }
 
