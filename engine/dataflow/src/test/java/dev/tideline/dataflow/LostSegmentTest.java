@@ -12,6 +12,7 @@ import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +110,29 @@ class LostSegmentTest {
 
         assertUnreachable(trial, client, 15 * SECOND);
         assertThat(client.rows()).contains(List.of(1L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rowsThatAreStillComingAtTheDeadlineAllArriveBeforeTheError(boolean inRounds) {
+        Memory memory = inRounds ? new Memory(1 << 20, 1 << 20, 1 << 20, 1) : Memory.USUAL;
+        Trial unhurried = withAPartitionAway(memory);
+        Client patient = unhurried.start(ENDLESS, new QueryOptions(false, true, 0, Duration.ofHours(1)));
+        unhurried.cluster.runUntil(patient::isOver, 6 * SECOND);
+        long hops = patient.rows().stream()
+                .mapToLong(row -> ((Number) row.getLast()).longValue())
+                .max()
+                .orElseThrow();
+        String sixSeconds = ENDLESS.replace("x = n)", "x = n WHERE hops < " + hops + ")");
+        long loops = patient.rows().stream().filter(row -> ((Number) row.getLast()).longValue() == 1).count();
+
+        Trial trial = withAPartitionAway(memory);
+        Client client = trial.start(sixSeconds, HEDGING);
+        trial.cluster.runUntil(client::isOver, 5 * SECOND);
+        assertThat((long) client.rows().size()).as("rows two seconds after the deadline").isLessThan(10 + loops * hops);
+
+        assertUnreachable(trial, client, 5 * SECOND);
+        assertThat(Set.copyOf(client.rows())).hasSameSizeAs(client.rows()).hasSize((int) (10 + loops * hops));
     }
 
     /** The other partitions would give new rows for ever. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.suite.Weights.Weight;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -12,10 +13,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs JUnit's console launcher in a compiled module's folder, in a new JVM each time. */
-record JUnitLauncher(Path root, List<String> properties, boolean includesLongTests) {
+record JUnitLauncher(Path root, List<String> properties, boolean includesLongTests, Neighbours neighbours) {
     private static final Pattern DISCOVERED_CLASS =
             Pattern.compile("\\[engine:[\\w-]+]/\\[class(?:-template)?:([\\w.$]+)]");
 
@@ -60,12 +62,14 @@ record JUnitLauncher(Path root, List<String> properties, boolean includesLongTes
         }
     }
 
-    Outcome run(TestClass test, Weight weight) throws IOException, InterruptedException {
+    Outcome run(TestClass test, Weight weight, List<Integer> processors) throws IOException, InterruptedException {
         Path folder = emptyFolder(root.resolve("target/tests", test.id()));
         Path log = folder.resolve("output.log");
         // Linux may share processors by session. Each node has its own, so tests that shared one would be starved.
         List<String> command =
                 new ArrayList<>(List.of("setsid", "--wait", "nice", "-n", weight.isSimulation() ? "10" : "0"));
+        String cpuList = processors.stream().map(String::valueOf).collect(Collectors.joining(","));
+        command.addAll(List.of("taskset", "--cpu-list", cpuList));
         command.addAll(launcher(test.module(), sizedFor(weight)));
         command.addAll(List.of(
                 "execute",
@@ -77,6 +81,7 @@ record JUnitLauncher(Path root, List<String> properties, boolean includesLongTes
                 "--disable-ansi-colors",
                 "--reports-dir=" + folder));
         test.method().ifPresent(method -> command.add("--include-methodname=.*#" + method));
+        neighbours.started(test);
         long startNanos = System.nanoTime();
         Process process =
                 inFolderOf(test.module(), command).redirectOutput(log.toFile()).start();
@@ -84,7 +89,12 @@ record JUnitLauncher(Path root, List<String> properties, boolean includesLongTes
             stop(process);
             Files.writeString(log, "\nThe JVM was stopped, since it seemed to hang.\n", StandardOpenOption.APPEND);
         }
-        return Outcome.read(test, Duration.ofNanos(System.nanoTime() - startNanos), log, process.exitValue());
+        String setting = "It had processors %s. The load at its end was %.0f. Beside it ran %s."
+                .formatted(
+                        cpuList,
+                        ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage(),
+                        neighbours.ended(test));
+        return Outcome.read(test, Duration.ofNanos(System.nanoTime() - startNanos), log, setting, process.exitValue());
     }
 
     /** Left alone, each JVM would size its heap, its collector and its streams for the whole machine. */

@@ -1,7 +1,10 @@
 package dev.tideline.suite;
 
 import dev.tideline.suite.Weights.Weight;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
@@ -36,5 +39,17 @@ final class Machine {
         });
         Thread.ofPlatform().start(task);
         return task;
+    }
+
+    int cores() {
+        return cores;
+    }
+
+    static <T> List<T> awaitAll(List<Future<T>> futures) throws InterruptedException, ExecutionException {
+        List<T> results = new ArrayList<>();
+        for (Future<T> future : futures) {
+            results.add(future.get());
+        }
+        return results;
     }
 }

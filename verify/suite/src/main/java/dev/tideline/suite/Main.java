@@ -46,7 +46,7 @@ public final class Main {
         Durations durations = Durations.read(durationsFile);
         Weights weights = Weights.read(root.resolve("verify/suite/weights.txt"));
         var machine = new Machine(Runtime.getRuntime().availableProcessors(), usableGigabytes());
-        var launcher = new JUnitLauncher(root, properties, includesLongTests);
+        var launcher = new JUnitLauncher(root, properties, includesLongTests, new Neighbours());
         List<TestClass> queue = select(discover(machine, launcher), arguments).stream()
                 .distinct()
                 .sorted(Comparator.<TestClass>comparingInt(
@@ -55,15 +55,11 @@ public final class Main {
                         .reversed())
                 .toList();
 
-        List<Future<Outcome>> started = new ArrayList<>();
-        for (TestClass test : queue) {
-            started.add(machine.start(weights.of(test), () -> {
-                Outcome outcome = launcher.run(test, weights.of(test));
-                System.out.println(Report.progress(outcome));
-                return outcome;
-            }));
-        }
-        List<Outcome> outcomes = awaitAll(started);
+        List<Outcome> outcomes = new Schedule(Processors.allowed(), machine, weights).run(queue, (test, processors) -> {
+            Outcome outcome = launcher.run(test, weights.of(test), processors);
+            System.out.println(Report.progress(outcome));
+            return outcome;
+        });
         if (recordsDurations) {
             Durations.record(outcomes, durationsFile);
         }
@@ -76,9 +72,9 @@ public final class Main {
             throws InterruptedException, ExecutionException {
         List<Future<List<TestClass>>> started = new ArrayList<>();
         for (String module : System.getProperty("tideline.modules", "").lines().toList()) {
-            started.add(machine.start(new Weights.Weight(1, 1, false), () -> launcher.discover(module)));
+            started.add(machine.start(new Weights.Weight(1, 1, Weights.Kind.PLAIN), () -> launcher.discover(module)));
         }
-        return awaitAll(started).stream().flatMap(List::stream).toList();
+        return Machine.awaitAll(started).stream().flatMap(List::stream).toList();
     }
 
     private static List<TestClass> select(List<TestClass> all, List<String> selectors) {
@@ -101,13 +97,5 @@ public final class Main {
         long bytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         return Math.max(1, given != null ? Integer.parseInt(given) : (int) ((bytes - bytes / 8) >> 30));
-    }
-
-    private static <T> List<T> awaitAll(List<Future<T>> futures) throws InterruptedException, ExecutionException {
-        List<T> results = new ArrayList<>();
-        for (Future<T> future : futures) {
-            results.add(future.get());
-        }
-        return results;
     }
 }

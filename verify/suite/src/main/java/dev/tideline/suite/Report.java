@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** What a run prints. */
 final class Report {
@@ -14,13 +15,15 @@ final class Report {
 
     private Report() {}
 
+    /** A failure's cause follows at once, since the run may be stopped before its summary. */
     static String progress(Outcome outcome) {
-        return "%-6s %4d s %4d passed  %s"
+        return "%-6s %4d s %4d passed  %s%s"
                 .formatted(
                         outcome.failed().isEmpty() ? "ok" : "FAILED",
                         outcome.took().toSeconds(),
                         outcome.passed(),
-                        outcome.test().id());
+                        outcome.test().id(),
+                        outcome.failed().stream().map("\n    "::concat).collect(Collectors.joining()));
     }
 
     /** Every test that did not run, the end of each failed class's log, every failure, and the counts. */
@@ -38,6 +41,7 @@ final class Report {
             if (!outcome.failed().isEmpty()) {
                 lines.add("\n=== The end of " + outcome.log());
                 lines.addAll(endOfLog(outcome));
+                lines.add(outcome.setting());
                 outcome.failed()
                         .forEach(test -> failures.add(
                                 "FAILED %s %s\n    %s".formatted(outcome.test().simpleName(), test, outcome.log())));

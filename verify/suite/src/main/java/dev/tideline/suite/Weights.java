@@ -5,14 +5,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** The share of the machine that each class is given, from weights.txt. */
 record Weights(Map<String, Weight> byName) {
-    private static final Weight UNLISTED = new Weight(2, 1, false);
+    private static final Weight UNLISTED = new Weight(2, 1, Kind.PLAIN);
 
-    /** Cores and memory count the processes that the class starts too. They are reserved, and not enforced. */
-    record Weight(int cores, int gigabytes, boolean isSimulation) {}
+    enum Kind {
+        PLAIN,
+        SIMULATION,
+        TIMED
+    }
+
+    /** Cores and memory count the processes that the class starts too. Only a timed class's cores are enforced. */
+    record Weight(int cores, int gigabytes, Kind kind) {
+        boolean isSimulation() {
+            return kind == Kind.SIMULATION;
+        }
+    }
 
     static Weights read(Path file) throws IOException {
         Map<String, Weight> byName = new HashMap<>();
@@ -22,7 +33,7 @@ record Weights(Map<String, Weight> byName) {
                 var weight = new Weight(
                         Integer.parseInt(fields.get(1)),
                         Integer.parseInt(fields.get(2)),
-                        fields.contains("simulation"));
+                        fields.size() > 3 ? Kind.valueOf(fields.get(3).toUpperCase(Locale.ROOT)) : Kind.PLAIN);
                 byName.put(fields.getFirst(), weight);
             }
         }

@@ -35,6 +35,16 @@ class JUnitLauncherTest {
     }
 
     @Test
+    void bothEndsOfALongMessageAndItsCauseArePrintedAtOnceAndAtTheEnd() throws Exception {
+        compile("SampleTest", """
+                @Test void fails() { throw new Error("first" + "-".repeat(9000) + "last", new Error("the cause")); }""");
+        Outcome outcome = run(SAMPLE);
+        String reason = "fails.*first.*last Caused by: .*the cause";
+        assertThat(Report.progress(outcome)).containsPattern("^FAILED.*\n +" + reason).hasSizeLessThan(2200);
+        assertThat(Report.summary(List.of(outcome))).containsPattern("The load .* Beside it ran.*\n\nFAILED .*" + reason);
+    }
+
+    @Test
     void aJvmThatEndsEarlyFailsThoughItsCodeIsZeroAndAnEarlierRunPassed() throws Exception {
         compile("SampleTest", "@Test void passes() {}");
         assertThat(run(SAMPLE).failed()).isEmpty();
@@ -85,10 +95,10 @@ class JUnitLauncherTest {
     }
 
     private Outcome run(TestClass test) throws Exception {
-        return launcher().run(test, new Weight(1, 1, false));
+        return launcher().run(test, new Weight(1, 1, Weights.Kind.PLAIN), Processors.allowed());
     }
 
     private JUnitLauncher launcher() {
-        return new JUnitLauncher(root, List.of(), false);
+        return new JUnitLauncher(root, List.of(), false, new Neighbours());
     }
 }

@@ -18,8 +18,8 @@ class MachineTest {
     @Test
     void jobsThatFitRunTogether() throws Exception {
         var meeting = new CyclicBarrier(2);
-        Future<Integer> first = machine.start(new Weight(1, 2, false), meeting::await);
-        Future<Integer> second = machine.start(new Weight(1, 2, false), meeting::await);
+        Future<Integer> first = machine.start(new Weight(1, 2, Weights.Kind.PLAIN), meeting::await);
+        Future<Integer> second = machine.start(new Weight(1, 2, Weights.Kind.PLAIN), meeting::await);
         assertThat(first.get()).isNotEqualTo(second.get());
     }
 
@@ -27,11 +27,11 @@ class MachineTest {
     @CsvSource({"2, 1", "1, 4", "16, 16"})
     void aJobWaitsForItsCoresAndItsMemory(int cores, int gigabytes) throws Exception {
         var firstHasEnded = new AtomicBoolean();
-        var _ = machine.start(new Weight(1, 1, false), () -> {
+        var _ = machine.start(new Weight(1, 1, Weights.Kind.PLAIN), () -> {
             Thread.sleep(200);
             return firstHasEnded.getAndSet(true);
         });
-        assertThat(machine.start(new Weight(cores, gigabytes, false), firstHasEnded::get)
+        assertThat(machine.start(new Weight(cores, gigabytes, Weights.Kind.PLAIN), firstHasEnded::get)
                         .get())
                 .isTrue();
     }

@@ -36,13 +36,14 @@ class DemoAndBenchTest {
 
     /** Trino and Spark are left out: they take minutes to install and to warm up. */
     @Test
-    void theTableOfTargetsIsMeasuredAndSaved(@TempDir Path out) {
+    void theTableOfTargetsIsMeasuredAndSaved(@TempDir Path out) throws IOException {
         Finished bench = run("bench --targets tail,moving,streaming,modes,cost,lost,duckdb --rows 200000"
                 + " --nodes 5 --pin -1 --memory 1g --per-kind 5 --warm-up 5 --out " + out);
+        assertThat(Files.readAllLines(out.resolve("targets.md")).stream().filter(line -> line.contains("NOT MEASURED")))
+                .isEmpty();
         assertThat(out.resolve("targets.md"))
                 .content()
-                .contains(" 0 wrong", "the leader killed mid-query", "hedging alone", "zstd Parquet")
-                .doesNotContain("NOT MEASURED");
+                .contains(" 0 wrong", "the leader killed mid-query", "hedging alone", "zstd Parquet");
         assertThat(out.resolve("timings.csv")).content().containsPattern("\"slow.failing\",\\w+,reachability,");
         assertThat(out.resolve("tails.svg")).content().startsWith("<svg").doesNotContain("NaN");
         assertThat(bench.lines().getLast()).matches("\\d+");

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.bench.run.Slowdown;
 import dev.tideline.cli.client.StreamingClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.List;
@@ -33,6 +35,7 @@ class LargeGraphTest {
         }
     }
 
+    /** How many rows fit before a short deadline depends on the machine. LostSegmentTest has that, on a simulated clock. */
     @Test
     void provenRowsArriveBeforeALostPartitionFailsTheQuery() throws SQLException {
         Links links = new Links(500_000);
@@ -44,15 +47,47 @@ class LargeGraphTest {
                     .map(Integer::valueOf)
                     .collect(Collectors.toSet());
             cluster.pause(5, 6, 7);
-            BitSet found = new BitSet();
-            client.run("SET tideline.partition_deadline = '3s'");
-            assertFails(
-                    "58000",
-                    () -> client.run(Links.reach(0, "true"), values -> found.set(Integer.parseInt(values[0]))));
+            BitSet provable = links.reachable(lost);
+            assertThat(provable.cardinality())
+                    .isGreaterThan(400_000)
+                    .isLessThan(links.reachable().cardinality());
 
-            assertThat(found.cardinality()).isGreaterThan(400_000);
-            found.xor(links.reachable(lost));
-            assertThat(found.stream().limit(10)).as("missing or false").isEmpty();
+            client.run("SET tideline.partition_deadline = '3s'");
+            provenUntil("58000", client, provable, () -> {});
+
+            client.run("SET tideline.partition_deadline = '1h'");
+            client.run("SET statement_timeout = '10min'");
+            BitSet missing = provenUntil("57014", client, provable, () -> cancel(client));
+            assertThat(missing.stream().limit(10)).as("missing").isEmpty();
+        }
+    }
+
+    /** Every row must be provable, and come once. Returns those that never came. */
+    private static BitSet provenUntil(String state, StreamingClient client, BitSet provable, Runnable afterTheLast) {
+        BitSet missing = (BitSet) provable.clone();
+        BitSet wrong = new BitSet();
+        assertFails(
+                state,
+                () -> client.run(Links.reach(0, "true"), values -> {
+                    int vertex = Integer.parseInt(values[0]);
+                    if (!missing.get(vertex)) {
+                        wrong.set(vertex);
+                        return;
+                    }
+                    missing.clear(vertex);
+                    if (missing.isEmpty()) {
+                        afterTheLast.run();
+                    }
+                }));
+        assertThat(wrong.stream().limit(10)).as("false or doubled").isEmpty();
+        return missing;
+    }
+
+    private static void cancel(StreamingClient client) {
+        try {
+            client.cancel();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

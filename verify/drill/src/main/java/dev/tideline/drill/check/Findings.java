@@ -61,17 +61,20 @@ public record Findings(ClientHistory history, List<Violation> violations) {
         return new Findings(history, List.copyOf(violations));
     }
 
+    /** What broke comes first. */
     public String report() {
-        StringBuilder text = new StringBuilder(counts()).append('\n');
+        StringBuilder broken = new StringBuilder();
+        StringBuilder rest = new StringBuilder(counts()).append('\n');
         for (Promise promise : Promise.values()) {
             List<Violation> found = violations.stream()
                     .filter(violation -> violation.promise() == promise)
                     .toList();
+            StringBuilder text = found.isEmpty() ? rest : broken;
             String outcome = found.isEmpty() ? "kept" : "BROKEN x" + found.size();
             text.append("%-12s %-16s %s%n".formatted(outcome, promise, promise.text()));
             found.stream().limit(EXAMPLES).forEach(violation -> text.append("    " + violation.evidence() + "\n"));
         }
-        return text.append(violations.size()).append(" violations").toString();
+        return broken.append(rest).append(violations.size()).append(" violations").toString();
     }
 
     private String counts() {
