@@ -64,3 +64,16 @@ SELECT sum(v) - 1e60 > 1, count(DISTINCT v), min(v), round(max(w), 2) FROM figur
 INSERT INTO figures (v) VALUES ('x')
 SELECT data_type, numeric_precision, numeric_scale FROM information_schema.columns WHERE table_name = 'figures' AND column_name = 'v'
 DROP TABLE figures
+-- A copy keeps all that its model declares, also through a view.
+CREATE TABLE clocked (code varchar(3), seen timestamp(0), moment timestamptz(2), at time(1))
+CREATE VIEW clocked_view AS SELECT *, code || '' AS longer, seen::timestamp AS plain, seen + interval '1 s' AS later FROM clocked
+CREATE MATERIALIZED VIEW clocked_kept AS TABLE clocked
+CREATE TABLE clocked_0 AS SELECT *, seen::timestamp AS plain, seen::timestamptz AS zoned, coalesce(seen, seen) AS same, coalesce(seen, now()::timestamp) AS mixed FROM clocked
+CREATE TABLE clocked_1 AS TABLE clocked_view
+CREATE TABLE clocked_2 (LIKE clocked_view)
+CREATE TABLE clocked_3 (n int, LIKE clocked_kept)
+CREATE TABLE clocked_4 AS SELECT seen, seen AS other FROM clocked UNION ALL SELECT seen, localtimestamp FROM clocked
+SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relname ~ '^clocked_[0-9]$' AND attnum > 0
+INSERT INTO clocked_0 VALUES ('EUR', '2027-01-04 09:00:00.7', '2027-01-04 09:00:00.777Z', '09:00:00.77', '2027-01-04 09:00:00.7') RETURNING *
+INSERT INTO clocked_2 VALUES ('EUR', '2027-01-04 09:00:00.7') RETURNING *
+INSERT INTO clocked_2 VALUES ('EURO')

@@ -24,3 +24,7 @@ SELECT (SELECT max(id) FROM b WHERE b.k = a.k), count(*) FROM a GROUP BY (SELECT
 SELECT (SELECT max(id) FROM b), grouping((SELECT max(id) FROM b)), count(*) FROM a GROUP BY ROLLUP ((SELECT max(id) FROM b))
 SELECT k IN (SELECT i FROM b), count(*) FROM a GROUP BY 1 HAVING k IN (SELECT i FROM b)
 SELECT DISTINCT (SELECT max(id) FROM b WHERE b.k = a.k) FROM a ORDER BY (SELECT max(id) FROM b WHERE b.k = a.k)
+-- Keys stay apart though their function ignores what it is given.
+SELECT grouping(pg_typeof(i)), grouping(pg_typeof(k)), pg_typeof(i)::text, pg_typeof(k)::text, count(*) FROM a GROUP BY GROUPING SETS ((pg_typeof(i)), (pg_typeof(k)))
+SELECT grouping(shobj_description(i, 'pg_database'), shobj_description(k, 'pg_database')), count(*) FROM a GROUP BY CUBE (shobj_description(i, 'pg_database'), shobj_description(k, 'pg_database'))
+SELECT pg_typeof(i)::text || p, pg_typeof(k)::text || p, count(*) FROM a GROUP BY ROLLUP (pg_typeof(i)::text || p, pg_typeof(k)::text || p)

@@ -36,6 +36,16 @@ class FieldValuesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"decimal(9,3)", "double precision", "integer", "numeric"})
+    void aDecimalCommaReachesIntoAnArraysText(String type) throws IOException {
+        TestTable table = TestTable.of("x " + type + "[]");
+        assertThat(table.rows(file("x\n\"{1.234,NULL,\"\"2,0\"\"}\"\n"), "--decimal-comma"))
+                .isEqualTo(table.rows(file("x\n\"{1234,NULL,2}\"\n")));
+        assertThatThrownBy(() -> table.rows(file("x\n{1.5}\n"), "--decimal-comma"))
+                .hasMessageContaining("--decimal-comma");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", " ", "\t", " \t "})
     void aZoneWithTwoReadingsIsNoticedAfterAnySpace(String space) throws IOException {
         TestTable table = TestTable.of("x timestamptz");

@@ -156,6 +156,10 @@ class ParquetFilesTest {
                     .containsExactly("2026-10-24 20:30:00", "2026-10-24 21:10:00");
             assertThat(TestTable.of("t date").rows(file, zone)).containsExactly("2026-10-24", "2026-10-24");
         }
+        assertThat(TestTable.of("t text").rows(parquet))
+                .containsExactly("2026-10-25 00:30:00+00", "2026-10-25 01:10:00+00");
+        assertThat(TestTable.of("t text").rows(parquet, "--time-zone=Europe/Berlin"))
+                .containsExactly("2026-10-25 02:30:00+02", "2026-10-25 02:10:00+01");
         assertThatThrownBy(() -> TestTable.of("t date").rows(csv("t\n2026-03-04 00:00+01\n")))
                 .hasMessageContaining("--time-zone");
     }

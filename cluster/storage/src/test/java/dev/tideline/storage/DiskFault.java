@@ -18,7 +18,7 @@ enum DiskFault {
     DEAD {
         @Override
         AutoCloseable strike(Path folder) throws IOException {
-            Path away = folder.resolveSibling(folder.getFileName() + "-away");
+            Path away = awayFrom(folder);
             Files.move(folder, away);
             Files.createFile(folder);
             return () -> {
@@ -62,6 +62,11 @@ enum DiskFault {
     };
 
     abstract AutoCloseable strike(Path folder) throws IOException, InterruptedException;
+
+    /** Where a dead disk's files lie. */
+    static Path awayFrom(Path folder) {
+        return folder.resolveSibling(folder.getFileName() + "-away");
+    }
 
     /** Swaps a file for a pipe, which blocks whoever opens it. The cure puts it back, unless it has been replaced. */
     static AutoCloseable hang(Path file) throws IOException, InterruptedException {

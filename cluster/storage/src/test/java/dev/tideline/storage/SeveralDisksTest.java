@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,14 +59,18 @@ class SeveralDisksTest {
     void onlyTheCopiesOfTheDiskThatFailedAreWithdrawn(DiskFault fault, int disk) throws Exception {
         try (StorageCluster cluster = cluster(3)) {
             load(cluster, "t", 30);
-            Set<Long> onDisk = cluster.files(1, disk).stream()
-                    .map(file -> SegmentStore.named(file).orElseThrow().segment())
-                    .collect(Collectors.toSet());
             int held = held(cluster, 1, "t").size();
             Set<Long> struckOff = ConcurrentHashMap.newKeySet();
+            Set<Long> struckOffThoughSound = ConcurrentHashMap.newKeySet();
             cluster.catalog.interceptor = (node, command) -> {
                 if (node == 1 && command instanceof Command.ChangeReplicas(long upload, var changes) && upload == 0) {
-                    changes.forEach(change -> struckOff.add(change.segment()));
+                    Set<Long> sound = segmentsIn(
+                            IntStream.range(0, 3).filter(other -> other != disk).mapToObj(other -> cluster.folder(1, other)));
+                    changes.stream().map(Command.ReplicaChange::segment).forEach(segment -> {
+                        if (struckOff.add(segment) && sound.contains(segment)) {
+                            struckOffThoughSound.add(segment);
+                        }
+                    });
                 }
                 return null;
             };
@@ -79,7 +84,10 @@ class SeveralDisksTest {
                         "the node has all its copies again, on its other disks",
                         () -> held(cluster, 1, "t").size() == held
                                 && countsByDisk(cluster, 1, "t", 3).get(disk) == 0);
-                assertThat(struckOff).isNotEmpty().isSubsetOf(onDisk);
+                // The balancer may move copies there until the disk is doubted, so it is listed only now.
+                Path failed = cluster.folder(1, disk);
+                assertThat(struckOff).isNotEmpty().isSubsetOf(segmentsIn(Stream.of(failed, DiskFault.awayFrom(failed))));
+                assertThat(struckOffThoughSound).isEmpty();
                 assertThat(cluster.read("t")).isEqualTo(ids(0, ROWS));
 
                 load(cluster, "later", 30);
@@ -224,6 +232,13 @@ class SeveralDisksTest {
 
             assertThat(cluster.read("t")).isEqualTo(ids(0, rows));
         }
+    }
+
+    private static Set<Long> segmentsIn(Stream<Path> disks) {
+        return disks.flatMap(disk -> Stream.ofNullable(disk.resolve("segments").toFile().listFiles()))
+                .flatMap(Stream::of)
+                .map(file -> SegmentStore.named(file.toPath()).orElseThrow().segment())
+                .collect(Collectors.toSet());
     }
 
     private StorageCluster cluster(int disks) {

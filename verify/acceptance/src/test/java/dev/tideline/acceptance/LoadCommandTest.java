@@ -60,6 +60,32 @@ class LoadCommandTest extends SharedCluster {
     }
 
     @Test
+    void defaultsAreWorkedOutInTheLoadsZoneOrElseTheUsers() throws Exception {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE zoned (n INTEGER, at TIMESTAMPTZ DEFAULT now(), clock TIMESTAMP DEFAULT localtimestamp)",
+                "CREATE USER islander PASSWORD 'p' IN ROLE writer",
+                "GRANT ALL ON zoned TO islander",
+                "ALTER USER islander SET TimeZone = 'Pacific/Kiritimati'");
+        String url = CLUSTER.url(1).replace("tideline@", "islander:p@");
+        List<List<String>> ways = List.of(
+                List.of("--url", url),
+                List.of("--url", url, "--time-zone", "Asia/Tokyo"),
+                List.of("--url", url + "?options=-c%20TimeZone%3DAmerica/Lima"),
+                List.of("--url", url + "?options=-c%20search_path%3Dpublic"));
+        for (List<String> way : ways) {
+            String file = file("zoned.csv", "n\n" + ways.indexOf(way) + "\n").toString();
+            Finished load = Finished.tideline(Stream.of(List.of("load"), way, List.of("zoned", file))
+                    .flatMap(List::stream)
+                    .toArray(String[]::new));
+            assertThat(load.exitCode()).as(load.errors()).isZero();
+        }
+        assertThat(CLUSTER.query(
+                        0, "SELECT round(extract(epoch FROM clock - (at AT TIME ZONE 'UTC')) / 3600) FROM zoned ORDER BY n"))
+                .containsExactly("14", "9", "-5", "14");
+    }
+
+    @Test
     void aHeaderOfTwoNamesWithOneMisspeltIsNotARow() throws Exception {
         CLUSTER.execute(0, "CREATE TABLE routes (depot TEXT, carrier TEXT)");
         assertThat(load("routes", csv("carrier,depot_name\nAlbatross,Leeds\n")).errors())

@@ -88,12 +88,43 @@ class AnalystFormsTest {
                 .isEmpty();
     }
 
+    @Test
+    void pathsAreSpelledAsInPostgres() {
+        String query = """
+                SELECT jsonb_path_query_array('{"नाम": 1, "ชื่อ": 2, "a": [0.2, 1], "a b": 4, "x~y": 5, "😀": 6, "1": 7, "q\\"": 8}',
+                    '%s', '{"top speed": 90, "1": 2, "é": 3}')""";
+        assertThat("""
+                $.नाम
+                $.ชื่อ
+                $.x~y
+                $.😀
+                $."\\x61"
+                $."\\u{61}"
+                $."\\u{1F600}"
+                $."\\ud83d\\ude00"
+                $.\\u0061
+                $.a\\ b
+                $."\\q\\""
+                $."\\x6"
+                $."\\u61"
+                $."\\u{110000}"
+                $.1
+                $.5a
+                $.a[*] ? (@ > .5)
+                $.a[*] ? (@ >= 1.)
+                $.a[*] ? (@ < 1.e0 && @ > .1e0)
+                $"top speed" + $1 + $é
+                "a\\vb"
+                $.a b""".lines().flatMap(path -> twins.difference(query.formatted(path)).stream()))
+                .isEmpty();
+    }
+
     private String pathQuery() {
         String document = "'" + json(3) + "'::jsonb";
         String path =
                 "'" + oneOf("", "", "lax ", "strict ") + (random.nextInt(4) == 0 ? test("$", 2) : path("$", 2)) + "'";
         String call =
-                "(%s, %s, '{\"v\": %s}'%s)".formatted(document, path, json(0), oneOf("", ", true", ", silent => true"));
+                "(%s, %s, '{\"v\": %s}'%s)".formatted(document, path, json(random.nextInt(2)), oneOf("", ", true", ", silent => true"));
         return "SELECT "
                 + oneOf(
                         "jsonb_path_query" + call,
@@ -103,7 +134,7 @@ class AnalystFormsTest {
                         "jsonb_path_query_first" + call,
                         "jsonb_path_exists" + call,
                         "jsonb_path_match" + call,
-                        document + oneOf(" @? ", " @@ ") + path.replace("$v", "1"));
+                        document + oneOf(" @? ", " @@ ") + path.replace("with $v", "with \"\"").replace("$v", "1"));
     }
 
     private String path(String start, int depth) {
@@ -114,7 +145,10 @@ class AnalystFormsTest {
                             ? " ? (" + test("@", depth - 1) + ")"
                             : oneOf(".a", ".a", ".\"b\"", ".*", "[*]", "[*]", "[0]", "[last]", "[1 to 2, 0]", ".**"));
         }
-        return (random.nextInt(4) > 0 || path.indexOf("**") >= 0)
+        if (path.indexOf("**") >= 0) {
+            return path + oneOf("", "", ".size()", ".type().a", ".size()[0]");
+        }
+        return random.nextInt(4) > 0
                 ? path.toString()
                 : oneOf("%s.size()", "%s.type()", "%s.abs()", "%s.floor()", "-%s", "%s + 1.5", "2 * %s %% 3")
                         .formatted(path);
@@ -123,7 +157,7 @@ class AnalystFormsTest {
     private String test(String start, int depth) {
         return switch (random.nextInt(depth == 0 ? 5 : 8)) {
             case 0 -> "exists (" + path(start, depth) + ")";
-            case 1 -> path(start, depth) + " starts with \"a\"";
+            case 1 -> path(start, depth) + " starts with " + oneOf("\"a\"", "$v");
             case 5 -> "!(" + test(start, depth - 1) + ")";
             case 6 -> "(" + test(start, depth - 1) + ") is unknown";
             case 7 -> test(start, depth - 1) + oneOf(" && ", " || ") + test(start, depth - 1);

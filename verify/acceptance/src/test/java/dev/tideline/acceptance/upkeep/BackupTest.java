@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
     private static final Path FORMATS = Path.of("src/test/resources/formats");
+    private static final String FIRST_WITH_KEYS = "backup-b35764360.tar.xz";
     private static final String THIS_RELEASE = "backup-0.2.0.tar.xz";
     private static final int WRITERS = 3;
 
@@ -118,6 +119,7 @@ class BackupTest {
                 "backup-2.tar.xz",
                 "backup-55de217c.tar.xz",
                 "backup-0171020f.tar.xz",
+                FIRST_WITH_KEYS,
                 THIS_RELEASE
             })
     void aBackupOfEachFormatIsRestored(String archive) throws Exception {
@@ -134,9 +136,9 @@ class BackupTest {
             cluster.execute(0, "CREATE LOCATION vault '" + folder + "' FOR BACKUPS");
             assertFails("42704", () -> cluster.execute(0, "RESTORE BACKUP 9 FROM vault"));
             cluster.execute(0, "RESTORE BACKUP FROM vault");
-            if (archive.equals(THIS_RELEASE)) {
+            if (archive.equals(THIS_RELEASE) || archive.equals(FIRST_WITH_KEYS)) {
                 repeatTheLoad(cluster);
-                StoredFeatures.assertKept(cluster, "saved");
+                StoredFeatures.assertKept(cluster, "saved", archive.equals(THIS_RELEASE) ? 14 : 13);
             } else {
                 assertFails("23505", () -> repeatTheLoad(cluster));
             }

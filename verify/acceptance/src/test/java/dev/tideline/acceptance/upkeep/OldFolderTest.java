@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A crashed cluster's folders open in place: those that build 43ed0e0 wrote in disk format 2, and those of 82c65289,
- * 63e37806, 55de217c, 0171020f and this release in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
+ * 63e37806, 55de217c, 0171020f, b35764360 and this release in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
  *
  * <p>Another, by 82c65289, holds only {@code CREATE TABLE figures AS SELECT 0.5 AS figure}.
  *
@@ -44,7 +44,8 @@ class OldFolderTest {
         "folder-3-revision-4.tar.xz, 10850",
         "folder-3-revision-8.tar.xz, 10950",
         "folder-3-revision-12.tar.xz, 10400",
-        "folder-3-revision-13.tar.xz, 25551"
+        "folder-3-revision-13.tar.xz, 21101",
+        "folder-3-revision-14.tar.xz, 21201"
     })
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
@@ -57,7 +58,7 @@ class OldFolderTest {
             }
             for (String age : AGES) {
                 if (revision >= 13) {
-                    StoredFeatures.assertKept(cluster, age);
+                    StoredFeatures.assertKept(cluster, age, revision);
                 }
                 if (revision >= 12) {
                     assertOwnersAndZeros(cluster, age);
@@ -149,6 +150,10 @@ class OldFolderTest {
                 cluster.directory().toString());
         assertThat(unpacked.exitCode()).as(unpacked.errors()).isZero();
         cluster.local().secure();
+        Path disks = cluster.directory().resolve("disks");
+        if (Files.exists(disks)) {
+            cluster.local().addDisks(List.of(disks));
+        }
     }
 
     /** Two nodes are killed as soon as one has marked its folder. The others have not begun. */

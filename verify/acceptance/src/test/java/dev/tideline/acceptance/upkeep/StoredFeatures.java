@@ -22,34 +22,43 @@ final class StoredFeatures {
         this.name = name;
     }
 
-    static void assertKept(TestCluster cluster, String name) throws SQLException {
+    static void assertKept(TestCluster cluster, String name, int revision) throws SQLException {
         try (Connection admin = cluster.connect(1)) {
             StoredFeatures features = new StoredFeatures(cluster, admin, name);
             features.execute("SET search_path = @_new");
-            features.assertTypesAndFunctions();
+            if (revision >= 14) {
+                features.assertTypesAndFunctions();
+                features.assertSortKey();
+                features.assertSource();
+            }
+            features.assertPlacesAndConversions();
             features.assertPoliciesAndRoles();
             features.assertKeysAndChecks();
-            features.assertSortKey();
-            features.assertSource();
             features.assertAuditTrail();
             features.execute("DROP SCHEMA @_new CASCADE");
         }
     }
 
     private void assertTypesAndFunctions() throws SQLException {
-        assertThat(rows("SELECT * FROM parcels ORDER BY stage DESC"))
-                .containsExactly("3|c   |delivered|3|north", "2|b   |moving|20|south", "1|a   |booked|1|north");
+        assertThat(rows("SELECT code, stage FROM crates ORDER BY stage DESC"))
+                .containsExactly("c   |delivered", "b   |moving", "a   |booked");
+        assertFails("22P02", () -> execute("INSERT INTO crates VALUES ('d', 'lost')"));
+        assertFails("22001", () -> execute("INSERT INTO crates VALUES ('longer')"));
+        assertFails("23505", () -> execute("INSERT INTO crates VALUES ('a ')"));
         assertThat(rows("SELECT code, net(100) FROM heavier(10)")).containsExactly("b|90.0");
-        assertThat(rows("SELECT ST_AsEWKT(fence), ST_AsText(gate) FROM yards"))
-                .containsExactly("SRID=4326;POLYGON((0 0,2 0,2 2,0 2,0 0))|POINT(-1.5 53.75)");
-        assertFails("22023", () -> execute("INSERT INTO yards (fence) VALUES ('POINT(1 1)')"));
-        assertThat(rows("SELECT (detail).kg * 2, (detail).route.due + 1 FROM yards"))
+        assertThat(rows("SELECT (detail).kg * 2, (detail).route.due + 1 FROM crates WHERE code = 'a'"))
                 .containsExactly("25.0|2026-03-05");
+        assertFails("22023", () -> execute("INSERT INTO fences VALUES ('POINT(1 1)')"));
         assertThat(rows("TABLE april")).containsExactly("2026-04-03|2026-04-07");
         // Equal only while values are hashed into a sketch as they were.
         assertThat(rows("""
                         SELECT hll_sketch_estimate(hll_union_agg(seen))
                         FROM (SELECT seen FROM visits UNION ALL SELECT hll_sketch_agg(n % 500) FROM charges WHERE customer = 1) both_ages""")).isEqualTo(rows("SELECT approx_count_distinct(n % 500) FROM charges WHERE customer < 2"));
+    }
+
+    private void assertPlacesAndConversions() throws SQLException {
+        assertThat(rows("SELECT ST_AsEWKT(fence), ST_AsText(gate) FROM yards"))
+                .containsExactly("SRID=4326;POLYGON((0 0,2 0,2 2,0 2,0 0))|POINT(-1.5 53.75)");
         assertThat(rows("SELECT n + 1 FROM retyped")).containsExactly("8");
         assertFails("23502", () -> execute("INSERT INTO retyped VALUES (NULL)"));
     }
@@ -58,7 +67,8 @@ final class StoredFeatures {
         try (Connection clerk = Connections.open(Connections.as(cluster.url(2), name + "_clerk", "clerk"))) {
             // The search path is the default of the clerk's group.
             assertThat(TestCluster.query(clerk, "SELECT code, region FROM parcels ORDER BY code"))
-                    .containsExactly("a   |north", "c   |north");
+                    .containsExactly("a|north", "c|north");
+            assertThat(TestCluster.query(clerk, "TABLE depots")).containsExactly("Dover|south");
             assertFails("42501", () -> TestCluster.query(clerk, "SELECT kilos FROM parcels"));
         }
         assertThat(rows("""
@@ -71,16 +81,17 @@ final class StoredFeatures {
     }
 
     private void assertKeysAndChecks() throws SQLException {
+        assertThat(rows("SELECT * FROM parcels ORDER BY id"))
+                .containsExactly("1|a|booked|1|north", "2|b|moving|20|south", "3|c|delivered|3|north");
         String insert = "INSERT INTO parcels (code, stage, kilos) VALUES ";
         assertFails("23505", () -> execute(insert + "('a', 'booked', 1)"));
         assertFails("23514", () -> execute(insert + "('d', 'booked', 0)"));
-        assertFails("22P02", () -> execute(insert + "('d', 'lost', 1)"));
         assertFails("22001", () -> execute(insert + "('longer', 'booked', 1)"));
         assertFails("23505", () -> execute("INSERT INTO parcels OVERRIDING SYSTEM VALUE VALUES (2, 'd', 'booked')"));
         assertThat(rows(insert + "('b', 'booked', 5), ('d', 'booked', 6) ON CONFLICT (code) DO UPDATE"
                         + " SET kilos = parcels.kilos + excluded.kilos RETURNING code, kilos, id > 3"))
-                .containsExactlyInAnyOrder("b   |25|f", "d   |6|t");
-        assertThat(rows("SELECT contype, confrelid::regclass FROM pg_constraint WHERE conrelid = 'charges'::regclass"))
+                .containsExactlyInAnyOrder("b|25|f", "d|6|t");
+        assertThat(rows("SELECT contype, confrelid::regclass FROM pg_constraint WHERE conrelid = 'labels'::regclass"))
                 .containsExactly("f|parcels");
     }
 
