@@ -64,7 +64,7 @@ ALTER TABLE depots ALTER spot TYPE geometry(Point)
 ALTER TABLE depots ALTER way TYPE geometry(LineString, 2154)
 SELECT * FROM depots
 SELECT attname, format_type(atttypid, atttypmod), atttypmod FROM pg_attribute WHERE attrelid = 'depots'::regclass AND attnum > 0 AND NOT attisdropped
-SELECT x, y, h, w, ST_Intersects(a, b), ST_DWithin(a, b, 1000) FROM generate_series(-125, 30, 5) x, generate_series(25, 59) y, (VALUES (0.5), (1)) hs (h), (VALUES (0.1), (0.25), (7)) ws (w), LATERAL (SELECT ST_MakeEnvelope(x, y, x + 1, y + h, 4326)::geography a, ST_MakeEnvelope(x, y + h + w, x + 1, y + h + h + w, 4326)::geography b) boxes
+SELECT x, y, round(h, 2), round(w, 2), ST_Intersects(a, b), ST_DWithin(a, b, 1000) FROM generate_series(-125, 30, 5) x, generate_series(25, 59) y, (VALUES (0.5), (1)) hs (h), (VALUES (0.1), (0.25), (7)) ws (w), LATERAL (SELECT ST_MakeEnvelope(x, y, x + 1, y + h, 4326)::geography a, ST_MakeEnvelope(x, y + h + w, x + 1, y + h + h + w, 4326)::geography b) boxes
 SELECT x, y, z, ST_Intersects(a, b), ST_Distance(a, b, false) FROM generate_series(-179, 180, 7) x, generate_series(-80, 60, 5) y, generate_series(3, 18, 5) z, LATERAL (SELECT ST_MakeLine(ST_Point(x, y), ST_Point(x, y + 2))::geography a, ST_MakeLine(ST_Point(x, y + z + 1), ST_Point(x, y + z))::geography b) lines
 SELECT x, y, ST_Intersects(ST_MakeLine(ST_Point(x, y), ST_Point(x, y + 2))::geography, ST_MakeLine(ST_Point(x - 1, y + 1), ST_Point(x + 1, y + 1))::geography) FROM generate_series(-170, 170, 7) x, generate_series(-80, 80, 5) y
 SELECT count(*) FROM pings p JOIN zones z ON ST_Contains(ST_MakeEnvelope(1000 + z.id, 0, 1001 + z.id, 1, 3857), ST_SetSRID(ST_Point(lon, lat), 4326))
@@ -79,6 +79,6 @@ SELECT 'POINT EMPTY POINT(1 1)'::geometry
 SELECT 'POINT EMPTY)'::geometry
 SELECT 'POINT(1 1) EMPTY'::geometry
 SELECT ST_AsText(' srid=4326; multipolygon ( empty , ((0 0,1 0,1 1,0 0)) ) '::geometry), ST_AsText('point  empty'::geometry)
-SELECT x, y, w, ST_GeoHash(ST_MakeEnvelope(x, y, x + w, y + w)) FROM generate_series(-170, 140, 7) x, generate_series(-80, 60, 7) y, (VALUES (0.01), (0.1), (1), (20)) ws (w)
+SELECT x, y, round(w, 2), ST_GeoHash(ST_MakeEnvelope(x, y, x + w, y + w)) FROM generate_series(-170, 140, 7) x, generate_series(-80, 60, 7) y, (VALUES (0.01), (0.1), (1), (20)) ws (w)
 CREATE TABLE depots_copy AS SELECT spot, fence, spot::geometry plain, way::geometry(LineString, 2154) marked FROM depots LIMIT 0
 SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'depots_copy'::regclass AND attnum > 0

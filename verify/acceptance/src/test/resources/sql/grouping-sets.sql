@@ -26,5 +26,5 @@ SELECT k IN (SELECT i FROM b), count(*) FROM a GROUP BY 1 HAVING k IN (SELECT i 
 SELECT DISTINCT (SELECT max(id) FROM b WHERE b.k = a.k) FROM a ORDER BY (SELECT max(id) FROM b WHERE b.k = a.k)
 -- Keys stay apart though their function ignores what it is given.
 SELECT grouping(pg_typeof(i)), grouping(pg_typeof(k)), pg_typeof(i)::text, pg_typeof(k)::text, count(*) FROM a GROUP BY GROUPING SETS ((pg_typeof(i)), (pg_typeof(k)))
-SELECT grouping(shobj_description(i, 'pg_database'), shobj_description(k, 'pg_database')), count(*) FROM a GROUP BY CUBE (shobj_description(i, 'pg_database'), shobj_description(k, 'pg_database'))
+SELECT grouping(shobj_description(i, 'pg_authid'), shobj_description(k, 'pg_authid')), count(*) FROM a GROUP BY CUBE (shobj_description(i, 'pg_authid'), shobj_description(k, 'pg_authid'))
 SELECT pg_typeof(i)::text || p, pg_typeof(k)::text || p, count(*) FROM a GROUP BY ROLLUP (pg_typeof(i)::text || p, pg_typeof(k)::text || p)

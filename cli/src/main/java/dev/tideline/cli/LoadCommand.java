@@ -98,7 +98,7 @@ final class LoadCommand implements Callable<Integer> {
                 live.above(() -> System.out.printf("Created %s %s.%n", table, definition));
             }
             List<Column> columns = loader.columns(table);
-            options.useDefaults(loader.defaults(table));
+            options.useDefaults(loader.defaults(table, options.zoneName()));
             receipt = loader.load(table, columns, Optional.ofNullable(loadId), out -> send(files, columns, out));
         }
         warnings.forEach((warning, about) -> System.err.printf(

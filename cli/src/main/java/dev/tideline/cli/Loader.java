@@ -1,6 +1,7 @@
 package dev.tideline.cli;
 
 import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
@@ -110,13 +111,20 @@ public final class Loader {
         }
     }
 
-    /** The values that the table's defaults have now, as texts, by the names of their columns. */
-    Map<String, String> defaults(String table) throws SQLException, IOException {
+    /**
+     * The values that the table's defaults have now, as texts, by the names of their columns.
+     *
+     * @param zone if empty, the one that the user's sessions begin with
+     */
+    Map<String, String> defaults(String table, Optional<String> zone) throws SQLException, IOException {
         return persistently(url -> {
             try (Connection connection = Connections.open(url);
                     PreparedStatement listing = connection.prepareStatement(
                             "SELECT column_name FROM " + COLUMNS_OF_TABLE + " AND column_default IS NOT NULL");
+                    PreparedStatement setZone = connection.prepareStatement("SELECT set_config('TimeZone', ?, false)");
                     PreparedStatement value = connection.prepareStatement("SELECT column_default_value(?, ?)::text")) {
+                setZone.setString(1, zone.isPresent() ? zone.get() : usersZone(url));
+                setZone.execute();
                 listing.setString(1, table);
                 value.setString(1, quoted(table));
                 Map<String, String> values = new HashMap<>();
@@ -130,6 +138,15 @@ public final class Loader {
                 return values;
             }
         });
+    }
+
+    /** The JDBC driver cannot tell, since it always names a zone of its own. */
+    private static String usersZone(String url) throws SQLException {
+        try (StreamingClient client = new StreamingClient(url)) {
+            List<String[]> rows = new ArrayList<>();
+            client.run("SHOW TimeZone", rows::add);
+            return rows.getFirst()[0];
+        }
     }
 
     boolean exists(String table) throws SQLException, IOException {

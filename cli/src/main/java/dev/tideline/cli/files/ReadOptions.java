@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -199,6 +200,10 @@ public final class ReadOptions {
             }
         }
         throw new IllegalArgumentException("--type takes only a built-in type, with no length or constraint.");
+    }
+
+    public Optional<String> zoneName() {
+        return Optional.ofNullable(zone).map(Zone::name);
     }
 
     ValueOptions values() {

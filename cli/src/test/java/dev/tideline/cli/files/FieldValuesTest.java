@@ -36,7 +36,7 @@ class FieldValuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"decimal(9,3)", "double precision", "integer", "numeric"})
+    @ValueSource(strings = {"decimal(9,3)", "double", "integer", "numeric"})
     void aDecimalCommaReachesIntoAnArraysText(String type) throws IOException {
         TestTable table = TestTable.of("x " + type + "[]");
         assertThat(table.rows(file("x\n\"{1.234,NULL,\"\"2,0\"\"}\"\n"), "--decimal-comma"))

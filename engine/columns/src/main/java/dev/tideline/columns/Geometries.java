@@ -25,6 +25,7 @@ public final class Geometries {
     private static final int MAX_SRID = 999_999;
     private static final int MAX_TEXT_BYTES = 64 * MAX_POINTS;
     private static final Pattern WITH_SRID = Pattern.compile("(?i)SRID=(-?\\d{1,9});");
+    private static final Pattern START = Pattern.compile("\\s*+[A-Z]++\\s*+(?:\\(|EMPTY)");
     private static final Pattern OTHER_KINDS =
             Pattern.compile("COLLECTION|CURVE|CIRCULAR|SURFACE|TRIANGLE|TIN\\b|(?:Z|M)\\s*(?:\\(|EMPTY)");
 
@@ -54,7 +55,7 @@ public final class Geometries {
         }
         if ((body.contains("RING") && !body.contains("STRING"))
                 || body.contains("#")
-                || !(body.endsWith(")") || body.endsWith("EMPTY"))) {
+                || !isOneShape(body)) {
             throw invalid("it is not WKT, such as POINT(13.4 52.5)");
         }
         Geometry shape = checked(() -> {
@@ -65,6 +66,20 @@ public final class Geometries {
             }
         });
         return withSrid(shape, hasSrid ? Long.parseLong(srid.group(1)) : 0);
+    }
+
+    /** The library's reader stops after the first, and ignores the rest. */
+    private static boolean isOneShape(String text) {
+        var start = START.matcher(text);
+        if (!start.lookingAt()) {
+            return false;
+        }
+        int at = start.end();
+        int depth = text.charAt(at - 1) == '(' ? 1 : 0;
+        for (; depth > 0 && at < text.length(); at++) {
+            depth += text.charAt(at) == '(' ? 1 : text.charAt(at) == ')' ? -1 : 0;
+        }
+        return depth == 0 && at == text.length();
     }
 
     /** Changes the shape. A negative one means none. */

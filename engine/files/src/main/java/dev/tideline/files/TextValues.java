@@ -8,6 +8,7 @@ import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.VectorBuilder;
@@ -27,8 +28,8 @@ public final class TextValues {
     private final boolean isInteger;
     private final boolean hasDecimalComma;
 
-    /** For the elements of an array of dates or times. */
-    private final @Nullable TextValues times;
+    /** For an array whose elements the options bear on. */
+    private final @Nullable TextValues elements;
 
     public TextValues(Column column, ValueOptions options) {
         this.column = column;
@@ -36,7 +37,9 @@ public final class TextValues {
         this.isTime = TimeValues.isTime(column.type());
         this.isInteger = column.type().isInteger();
         this.hasDecimalComma = options.decimalComma() && CommonTypes.isNumber(column.type());
-        this.times = column.type().isArray() && TimeValues.isTime(column.type().element())
+        Type element = column.type().element();
+        boolean hasOptions = TimeValues.isTime(element) || (options.decimalComma() && CommonTypes.isNumber(element));
+        this.elements = column.type().isArray() && hasOptions
                 ? new TextValues(column.element(), options)
                 : null;
     }
@@ -47,8 +50,8 @@ public final class TextValues {
     }
 
     public void add(byte[] bytes, int from, int to, VectorBuilder out) {
-        if (times != null) {
-            out.add(times.array(new Utf8Span(bytes, from, to)));
+        if (elements != null) {
+            out.add(elements.array(new Utf8Span(bytes, from, to)));
             return;
         }
         try {

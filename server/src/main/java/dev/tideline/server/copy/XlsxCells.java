@@ -25,13 +25,16 @@ final class XlsxCells {
     private static final int FIRST_TIME_STYLE = 2;
     private static final int FIRST_OWN_FORM = 164;
 
-    /** A quotient that has been stored as a decimal has more. */
+    /** A quotient is printed with more, whatever its type. */
     private static final int LARGEST_SCALE_OF_AMOUNTS = 16;
 
     private static final int MOST_DIGITS = 15;
     private static final int GREATEST_SCALE = 290;
     private static final int LONGEST_TEXT = 32_767;
     private static final int SERIAL_OF_1970 = 25_569;
+
+    /** A later one would be rounded into a day that no spreadsheet has. */
+    private static final String LAST_TIME = "9999-12-31 23:59:59.999";
 
     /** Spreadsheets disagree about earlier days. */
     private static final Pattern USUAL_TIME = Pattern.compile("(?<local>(19(?!00)|[2-9]\\d)\\d\\d-\\d\\d-\\d\\d"
@@ -126,15 +129,15 @@ final class XlsxCells {
         if (number.length() <= MOST_DIGITS && number.indexOf('e') < 0) {
             return true;
         }
-        Type type = column.type();
-        BigDecimal digits = new BigDecimal(number).stripTrailingZeros();
+        BigDecimal printed = new BigDecimal(number);
+        BigDecimal digits = printed.stripTrailingZeros();
         if (Math.abs(digits.precision() - digits.scale()) > GREATEST_SCALE) {
             return false;
         }
-        if (digits.precision() <= MOST_DIGITS || type.layout() == Type.Layout.DOUBLE) {
+        if (digits.precision() <= MOST_DIGITS || column.type().layout() == Type.Layout.DOUBLE) {
             return true;
         }
-        boolean isQuotient = digits.scale() > 0 && (type.isNumeric() || type.scale() > LARGEST_SCALE_OF_AMOUNTS);
+        boolean isQuotient = digits.scale() > 0 && printed.scale() > LARGEST_SCALE_OF_AMOUNTS;
         if (isQuotient) {
             rounded.add(column.name());
         }
@@ -144,7 +147,7 @@ final class XlsxCells {
     /** A cell has no zone. It holds the time as it is written, and its form shows the offset. */
     private void addTime(Column column, String text, StringBuilder out) {
         Matcher time = USUAL_TIME.matcher(text);
-        if (!time.matches()) {
+        if (!time.matches() || time.group("local").compareTo(LAST_TIME) > 0) {
             asText.add(column.name());
             addText(text, out);
             return;

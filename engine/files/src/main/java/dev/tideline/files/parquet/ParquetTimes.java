@@ -110,6 +110,8 @@ final class ParquetTimes {
         long local = isInstant ? options.zone().toLocal(micros) : micros;
         if (target == Type.Kind.TIMESTAMP) {
             out.addLong(local);
+        } else if (isInstant && target != Type.Kind.DATE && target != Type.Kind.TIME) {
+            out.add(ValueText.parse(column, ValueText.format(Type.TIMESTAMPTZ, micros, options.zone())));
         } else {
             out.add(ValueText.parse(column, ValueText.format(Type.TIMESTAMP, local)));
         }

@@ -10,15 +10,27 @@ import dev.tideline.plan.place.EarthFunctions;
 import dev.tideline.plan.place.Place;
 import dev.tideline.plan.place.SphereShape;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.locationtech.jts.geom.Envelope;
 
-/** Two places must be near each other, so their boxes overlap once each has its margin. On the earth those have three axes. */
-record PlaceBound(Side left, Side right, boolean isOnEarth) implements Bound {
+/**
+ * Two places must be near each other, so their boxes overlap once each has its margin. On the earth those have three axes.
+ * A pair on which the condition would fail must not be ruled out, so a row that could be in one matches anything.
+ *
+ * @param usualSrid the first that either input has shown. Of two places with different ones, at least one lacks it.
+ */
+record PlaceBound(Side left, Side right, boolean isOnEarth, AtomicInteger usualSrid) implements Bound {
+    private static final int NONE_YET = -1;
+
     /** More than rounding can take from a distance. */
     private static final double SLACK = 1e-9;
 
     /** Both read only one input's own columns. */
     record Side(Expression place, Expression margin) {}
+
+    PlaceBound(Side left, Side right, boolean isOnEarth) {
+        this(left, right, isOnEarth, new AtomicInteger(NONE_YET));
+    }
 
     @Override
     public int dimensions() {
@@ -34,17 +46,33 @@ record PlaceBound(Side left, Side right, boolean isOnEarth) implements Bound {
             Vector places = placeOf.evaluate(rows);
             DoubleVector margins = (DoubleVector) marginOf.evaluate(rows);
             for (int row = 0; row < rows.size(); row++) {
-                boolean hasBox = !places.isNull(row)
-                        && !margins.isNull(row)
-                        && findBox(Place.of(Utf8Span.of(places, row)), margins.values()[row], box);
+                long without = Bound.hopeless(ofLeft);
+                boolean hasBox = false;
+                if (!places.isNull(row) && !margins.isNull(row)) {
+                    Place place = Place.of(Utf8Span.of(places, row));
+                    if (margins.values()[row] >= 0 && hasUsualSrid(place)) {
+                        hasBox = findBox(place, margins.values()[row], box);
+                    } else {
+                        without = ~without;
+                    }
+                }
                 for (int low = 0; low < box.length; low += 2) {
                     long least = Bound.ordered(box[low]);
                     long greatest = Bound.ordered(box[low + 1]);
-                    keys[first + low][row] = !hasBox ? Bound.hopeless(ofLeft) : ofLeft ? greatest : least;
-                    keys[first + low + 1][row] = !hasBox ? Bound.hopeless(ofLeft) : ~(ofLeft ? least : greatest);
+                    keys[first + low][row] = !hasBox ? without : ofLeft ? greatest : least;
+                    keys[first + low + 1][row] = !hasBox ? without : ~(ofLeft ? least : greatest);
                 }
             }
         };
+    }
+
+    /** On the earth, no SRID is the same as 4326, and any other fails by itself. */
+    private boolean hasUsualSrid(Place place) {
+        int srid = isOnEarth ? 0 : place.shape().getSRID();
+        if (usualSrid.get() == NONE_YET) {
+            usualSrid.compareAndSet(NONE_YET, srid);
+        }
+        return usualSrid.get() == srid;
     }
 
     /** Writes the least and the greatest value on each axis, or gives false for an empty place. */
@@ -52,8 +80,7 @@ record PlaceBound(Side left, Side right, boolean isOnEarth) implements Bound {
         if (place.shape().isEmpty()) {
             return false;
         }
-        // A negative distance is an error, which only a pair can raise.
-        double reach = margin >= 0 ? margin : Double.POSITIVE_INFINITY;
+        double reach = margin;
         if (isOnEarth) {
             SphereShape shape = place.onSphere();
             Direction middle = shape.middle();

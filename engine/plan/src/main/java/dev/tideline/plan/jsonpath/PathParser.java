@@ -1,7 +1,5 @@
 package dev.tideline.plan.jsonpath;
 
-import dev.tideline.columns.JsonNormalizer;
-import dev.tideline.columns.JsonStrings;
 import dev.tideline.columns.JsonbPath;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -12,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a path by recursive descent. */
@@ -36,9 +33,6 @@ final class PathParser {
     /** It bounds the depth of the recursion too. */
     private static final int MAX_TOKENS = 500;
 
-    private static final Pattern TOKEN = Pattern.compile(
-            "\\s*+(\"(?:[^\"\\\\]++|\\\\.)*+\"|\\d++(?:\\.\\d++)?+(?:[eE][+-]?\\d++)?+|\\$?[\\p{L}_][\\p{L}\\d_]*+"
-                    + "|==|!=|<>|<=|>=|&&|\\|\\||\\*\\*|\\S)");
     private static final Set<String> COMPARISONS = Set.of("==", "!=", "<>", "<", "<=", ">", ">=");
     private static final Set<String> METHODS = Set.of("size", "type", "abs", "floor", "ceiling");
 
@@ -48,7 +42,7 @@ final class PathParser {
     private int openSubscripts;
 
     private PathParser(String text) {
-        tokens = TOKEN.matcher(text)
+        tokens = PathTokens.TOKEN.matcher(text)
                 .results()
                 .limit(MAX_TOKENS + 1)
                 .map(token -> token.group(1))
@@ -92,7 +86,10 @@ final class PathParser {
         }
         if (accept("starts")) {
             expect("with");
-            return new PathNode.Compared("starts", value(left), value(primary()));
+            if (!PathTokens.isQuoted(peek()) && !PathTokens.isVariable(peek())) {
+                throw unexpected();
+            }
+            return new PathNode.Compared("starts", value(left), primary());
         }
         if (accept("is")) {
             expect("unknown");
@@ -154,21 +151,18 @@ final class PathParser {
             return new PathNode.Descendants(of);
         }
         String name = peek();
-        if (name.startsWith("\"")) {
-            return new PathNode.Member(of, JsonStrings.unquoted(json(next())));
-        }
-        if (name.isEmpty() || !(Character.isLetter(name.codePointAt(0)) || name.startsWith("_"))) {
+        if (!PathTokens.isQuoted(name) && !PathTokens.isWord(name)) {
             throw unexpected();
         }
         at++;
-        if (!accept("(")) {
-            return new PathNode.Member(of, Utf8Span.of(name));
+        if (PathTokens.isQuoted(name) || !accept("(")) {
+            return new PathNode.Member(of, PathTokens.text(name));
         }
         if (!METHODS.contains(name.toLowerCase(Locale.ROOT))) {
             throw SqlException.notSupported("The method " + name + "() in a jsonpath");
         }
         // PostgreSQL drops some of their errors there, and not others.
-        if (!name.matches("(?i)size|type") && PathWalk.descends(of)) {
+        if (!name.matches("(?i)size|type") && !(of instanceof PathNode.Method) && PathWalk.descends(of)) {
             throw SqlException.notSupported("A method of numbers after ** in a jsonpath");
         }
         expect(")");
@@ -208,11 +202,11 @@ final class PathParser {
         if (openSubscripts > 0 && accept("last")) {
             return Start.LAST;
         }
-        if (token.startsWith("$")) {
-            return new PathNode.Variable(next().substring(1));
+        if (PathTokens.isVariable(token)) {
+            return new PathNode.Variable(PathTokens.text(next().substring(1)).toString());
         }
-        if (token.matches("(?s)\".*\"|\\d.*|true|false|null")) {
-            return new PathNode.Value(json(next()));
+        if (PathTokens.isQuoted(token) || PathTokens.isNumber(token) || token.matches("true|false|null")) {
+            return new PathNode.Value(PathTokens.json(next()));
         }
         throw unexpected();
     }
@@ -222,10 +216,6 @@ final class PathParser {
         PathNode inside = either();
         expect(")");
         return inside;
-    }
-
-    private static Utf8Span json(String token) {
-        return JsonNormalizer.normalize(Utf8Span.of(token));
     }
 
     private Test test(PathNode node) {

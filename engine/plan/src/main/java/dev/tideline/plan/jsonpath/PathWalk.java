@@ -125,7 +125,12 @@ record PathWalk(
 
     private @Nullable Boolean compareAll(PathNode.Compared compared) {
         List<Utf8Span> lefts = all(compared.left());
-        List<Utf8Span> rights = all(compared.right());
+        List<Utf8Span> rights = new ArrayList<>();
+        if (compared.operator().equals("starts")) {
+            walk(compared.right(), rights::add);
+        } else {
+            rights.addAll(all(compared.right()));
+        }
         boolean anyTrue = false;
         boolean anyUnknown = false;
         for (Utf8Span left : lefts) {
@@ -319,6 +324,7 @@ record PathWalk(
             case PathNode.AllElements step -> descends(step.of());
             case PathNode.Elements step -> descends(step.of());
             case PathNode.Filtered step -> descends(step.of());
+            case PathNode.Method step -> descends(step.of());
             default -> false;
         };
     }

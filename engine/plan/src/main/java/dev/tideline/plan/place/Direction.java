@@ -4,6 +4,9 @@ import org.locationtech.jts.geom.Coordinate;
 
 /** A vector from the earth's centre. One of length 1 is a point on the sphere. Every node gets the same bits. */
 public record Direction(double x, double y, double z) {
+    /** Above the rounding error of a determinant, as a share of the product of its rows' lengths. */
+    private static final double DETERMINANT_ERROR = 16 * Math.ulp(1.0);
+
     static Direction of(Coordinate degrees) {
         double longitude = Math.toRadians(degrees.x);
         double latitude = Math.toRadians(degrees.y);
@@ -31,6 +34,15 @@ public record Direction(double x, double y, double z) {
     /** As {@link #cross}, but precise for points that are close together. */
     Direction normalWith(Direction other) {
         return cross(other.plus(this, -1));
+    }
+
+    /** 1 if the point is left of the great circle from here to the end, -1 if right, and 0 if rounding could have decided that. */
+    int sideOf(Direction end, Direction point) {
+        Direction along = end.plus(this, -1);
+        Direction toPoint = point.plus(this, -1);
+        double turn = cross(along).dot(toPoint);
+        double squaredError = DETERMINANT_ERROR * DETERMINANT_ERROR * along.dot(along) * toPoint.dot(toPoint);
+        return turn * turn <= squaredError ? 0 : turn > 0 ? 1 : -1;
     }
 
     Direction plus(Direction other, double times) {

@@ -88,8 +88,7 @@ public final class Geohash {
             }
             cell.halve(isUpper);
         }
-        // PostGIS counts only whole pairs of bits.
-        return (cell.halvings & ~1) / BITS;
+        return cell.halvings / BITS;
     }
 
     private int axis() {

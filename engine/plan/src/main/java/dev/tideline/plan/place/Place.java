@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
-import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
+import org.locationtech.jts.algorithm.locate.PointOnGeometryLocator;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryComponentFilter;
 import org.locationtech.jts.geom.prep.PreparedGeometry;
@@ -34,7 +34,7 @@ public final class Place {
 
     private final Utf8Span hex;
     private final Geometry shape;
-    private volatile @Nullable IndexedPointInAreaLocator locator;
+    private volatile @Nullable PointOnGeometryLocator locator;
     private volatile @Nullable PreparedGeometry prepared;
     private volatile @Nullable IndexedFacetDistance edges;
     private volatile @Nullable SphereShape onSphere;
@@ -82,10 +82,10 @@ public final class Place {
         return shape;
     }
 
-    IndexedPointInAreaLocator locator() {
-        IndexedPointInAreaLocator known = locator;
+    PointOnGeometryLocator locator() {
+        PointOnGeometryLocator known = locator;
         if (known == null) {
-            locator = known = new IndexedPointInAreaLocator(shape);
+            locator = known = PartsLocator.of(shape);
         }
         return known;
     }

@@ -8,11 +8,14 @@ import dev.tideline.columns.HexShapes;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Utf8Span;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Location;
+import org.locationtech.jts.geom.MultiPolygon;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygonal;
 import org.locationtech.jts.operation.relateng.RelateNG;
@@ -26,13 +29,32 @@ public final class PlaneFunctions {
         requireOneSrid(one, other);
         boolean isLarger = one.shape().getNumPoints() >= other.shape().getNumPoints();
         Place large = isLarger ? one : other;
-        Geometry small = (isLarger ? other : one).shape();
-        if (!large.shape().getEnvelopeInternal().intersects(small.getEnvelopeInternal())) {
+        Place small = isLarger ? other : one;
+        if (!large.shape().getEnvelopeInternal().intersects(small.shape().getEnvelopeInternal())) {
             return false;
         }
-        return (large.shape() instanceof Polygonal && small instanceof Point point)
+        return (large.shape() instanceof Polygonal && small.shape() instanceof Point point)
                 ? large.locator().locate(point.getCoordinate()) != Location.EXTERIOR
-                : large.prepared().intersects(small);
+                : large.prepared().intersects(small.shape()) || hasInParts(large, small) || hasInParts(small, large);
+    }
+
+    /** For shapes whose edges do not meet. The library misses one that lies where two parts overlap. */
+    private static boolean hasInParts(Place outer, Place inner) {
+        return outer.shape() instanceof MultiPolygon
+                && members(inner.shape())
+                        .anyMatch(member ->
+                                !member.isEmpty() && outer.locator().locate(member.getCoordinate()) != Location.EXTERIOR);
+    }
+
+    /** The library takes a collection for the union of its members, but trusts a multipolygon's not to overlap. */
+    private static Geometry asUnion(Geometry shape) {
+        return shape instanceof MultiPolygon && shape.getNumGeometries() > 1
+                ? FACTORY.createGeometryCollection(members(shape).toArray(Geometry[]::new))
+                : shape;
+    }
+
+    private static Stream<Geometry> members(Geometry shape) {
+        return IntStream.range(0, shape.getNumGeometries()).mapToObj(shape::getGeometryN);
     }
 
     /** If the boundary counts, this is ST_Covers, and otherwise ST_Contains. */
@@ -46,7 +68,7 @@ public final class PlaneFunctions {
             return where == Location.INTERIOR || (boundaryCounts && where == Location.BOUNDARY);
         }
         return RelateNG.relate(
-                outer.shape(), inner.shape(), boundaryCounts ? RelatePredicate.covers() : RelatePredicate.contains());
+                asUnion(outer.shape()), asUnion(inner.shape()), boundaryCounts ? RelatePredicate.covers() : RelatePredicate.contains());
     }
 
     /** Null if either is empty. */

@@ -147,14 +147,13 @@ public final class SphereShape {
         return from.chordTo(point) <= to.chordTo(point) ? from : to;
     }
 
+    /** Only if that is certain. Arcs that might cross within rounding have an end that is as near to the other arc. */
     private static boolean cross(Direction start, Direction end, Direction from, Direction to) {
-        Direction one = start.normalWith(end);
-        Direction other = from.normalWith(to);
-        double side = Math.signum(one.dot(to.plus(start, -1)));
+        int side = start.sideOf(end, to);
         return side != 0
-                && Math.signum(one.dot(from.plus(start, -1))) == -side
-                && Math.signum(other.dot(start.plus(from, -1))) == side
-                && Math.signum(other.dot(end.plus(from, -1))) == -side;
+                && start.sideOf(end, from) == -side
+                && from.sideOf(to, start) == side
+                && from.sideOf(to, end) == -side;
     }
 
     private static Ring ring(Geometry line) {

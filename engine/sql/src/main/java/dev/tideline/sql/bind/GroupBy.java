@@ -288,6 +288,9 @@ final class GroupBy {
                 || scope.block().alreadyBound(node).isPresent()) {
             return false;
         }
+        if (KeySpellings.ignoresAColumn(node, value, scope)) {
+            return true;
+        }
         return value instanceof Reference
                 ? !(node instanceof Cast cast) || cast.type().name().toString().matches("numeric|varchar")
                 : value instanceof Expression.Call

@@ -2,6 +2,7 @@ package dev.tideline.sql.typing;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.PlaceLimit;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
@@ -26,13 +27,13 @@ import java.util.stream.Stream;
 /**
  * Tells which of a query's decimals have a scale that somebody declared: a table's column, or a cast to NUMERIC(p,s). A
  * table that is made from the query rounds later values to those. The others are plain NUMERICs in PostgreSQL, which never round.
- * The n of a VARCHAR(n) passes to the table by the same rules.
+ * All else that a column {@linkplain Column#longest declares}, such as the n of a VARCHAR(n), passes to the table by the same rules.
  */
 public final class DeclaredScales {
     /**
      * What is declared of a value.
      *
-     * @param longest the n of VARCHAR(n), or zero
+     * @param longest as a column has it
      * @param isLeast it is open as a user's aggregate, but a scalar subquery takes the value of its one row in this way
      */
     private record Scale(boolean isDeclared, int longest, boolean isLeast) {
@@ -79,7 +80,7 @@ public final class DeclaredScales {
         if (cast.type().element().kind() == Type.Kind.DECIMAL && !name.element().isOpenDecimal()) {
             return mark(cast);
         }
-        if (!marksAllCasts || !(cast.type().equals(Type.TEXT) || cast.type().kind() == Type.Kind.DECIMAL)) {
+        if (!marksAllCasts || !takesModifier(cast.type()) || !name.placeLimit().equals(PlaceLimit.NONE)) {
             return cast;
         }
         if (name.longest() > 0) {
@@ -93,6 +94,13 @@ public final class DeclaredScales {
         return cast instanceof Literal(Object value, Type type)
                 ? new Literal(value, type)
                 : new Call(Function.COALESCE, List.of(cast, new Literal(null, cast.type())), cast.type());
+    }
+
+    private static boolean takesModifier(Type type) {
+        return switch (type.kind()) {
+            case TEXT, DECIMAL, TIME, TIMESTAMP, TIMESTAMPTZ, GEOMETRY, GEOGRAPHY -> true;
+            default -> false;
+        };
     }
 
     /** Nothing else makes a cast to a value's own type. A text is the call of LEFT that cuts it to its length. */
@@ -156,7 +164,7 @@ public final class DeclaredScales {
             case Plan.Scan scan ->
                 scan.columns().stream()
                         .map(column ->
-                                column.refusesRounding() ? Scale.OPEN : Scale.declared(Math.max(0, column.longest())))
+                                column.refusesRounding() ? Scale.OPEN : Scale.declared(column.longest()))
                         .toList();
             case Plan.Project project ->
                 project.expressions().stream()
@@ -218,6 +226,10 @@ public final class DeclaredScales {
         List<Expression> arguments = call.arguments();
         return switch (call.function()) {
             case CAST -> arguments.getFirst().type().equals(call.type()) ? ofMarked(arguments.getFirst()) : Scale.OPEN;
+            case FIT_PLACE ->
+                arguments.getLast() instanceof Literal(Long modifier, Type _)
+                        ? Scale.declared(-modifier.intValue())
+                        : Scale.OPEN;
             case OPAQUE -> scaleOf(arguments.getFirst(), input);
             case COALESCE, GREATEST, LEAST -> common(arguments.stream(), input);
             case CASE -> common(branches(arguments), input);
