@@ -23,4 +23,4 @@ Its `aLongRecursionGivesAllThatTheOtherPartitionsProve` is expected to fail.
 
 A recursion that moved to rounds for its size [was late for another reason](starting-over-begins-the-deadline-again.md).
 
-2027-01-10: `LargeGraphTest.provenRowsArriveBeforeALostPartitionFailsTheQuery` once lacked some of its last rows, while a build and other tests ran beside the suite. Its recursion has eight seconds, so this is the likely cause. The test is unchanged, but the suite now reserves a core for each of its eight nodes, where it had three in all.
+2027-01-10: `LargeGraphTest.provenRowsArriveBeforeALostPartitionFailsTheQuery` once lacked some of its last rows, while a build and other tests ran beside the suite. Its recursion has eight seconds, so this is the likely cause. It failed again with more cores reserved, and [was replaced](../testing/large-graph-test-raced-the-clock.md).

@@ -1,0 +1,13 @@
+# `LIKE` of a view forgot lengths and precisions
+
+Status: fixed
+
+In short: a view records only its columns' types.
+
+2027-01-10. Found by an independent model review of sequences of statements.
+
+**Fix.** `ViewColumns` plans the view's query as `CREATE TABLE AS` would.
+
+**Not chosen.** Recording the modifiers with the view would leave out the views of earlier releases, and would go stale when a `VARCHAR(n)` beneath is widened.
+
+**Test.** The end of `columns.sql`.
