@@ -10,6 +10,8 @@ import dev.tideline.broker.TopicWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -206,6 +208,56 @@ class KafkaSourceTest {
                 .asString()
                 .startsWith("bad|00ff|")
                 .contains("not JSON");
+    }
+
+    @Test
+    void aMessageIsBadOnlyIfNoTableTakesAnythingOfIt() throws Exception {
+        rig.brokers.createTopic("sparse", 1);
+        rig.send("sparse", "{'kg': 1, 'note': 'a'}", "{'kg': 2}", "{'payload': {'kg': 4}}", "{'note': 'b'}");
+        rig.run("""
+                CREATE TABLE sparse (kg INT); CREATE TABLE sparse_notes (at BIGINT, note TEXT DEFAULT 'none');
+                CREATE SOURCE sparse FROM CONNECTION kafka TOPIC 'sparse'
+                    INTO sparse INTO sparse_notes (at FROM OFFSET, note) REJECTS INTO sparse_rejects""");
+        rig.awaitMessages("sparse", 4);
+        assertThat(rig.rows("SELECT count(*), sum(kg) FROM sparse")).containsExactly("3|3");
+        assertThat(rig.rows("SELECT * FROM sparse_notes ORDER BY at")).containsExactly("0|a", "1|none", "3|b");
+        assertThat(rig.rows("SELECT message_offset FROM sparse_rejects")).containsExactly("2");
+    }
+
+    @Test
+    void anIdentityThatRunsOutStopsTheSourceAndBlamesNoMessage() throws Exception {
+        rig.brokers.createTopic("numbered", 1);
+        rig.send("numbered", "{'n': 1}", "{'n': 2}", "{'n': 3}");
+        rig.run("""
+                CREATE TABLE numbered (id INT GENERATED ALWAYS AS IDENTITY (START WITH 2147483646), n INT);
+                CREATE SOURCE numbered FROM CONNECTION kafka TOPIC 'numbered' INTO numbered REJECTS INTO numbered_rejects""");
+        rig.awaitStop("numbered", "22003");
+        rig.run("ALTER TABLE numbered ALTER id RESTART WITH 1");
+        rig.await("SELECT n FROM numbered ORDER BY n", "1", "2", "3");
+        assertThat(rig.rows("TABLE numbered_rejects")).isEmpty();
+    }
+
+    @Test
+    void aBlockThatReadsATopicAgainFailsIfRowsCameAfterItsTruncate() throws Exception {
+        rig.brokers.createTopic("again", 1);
+        String create = "CREATE SOURCE again FROM CONNECTION kafka TOPIC 'again' INTO again";
+        rig.run("CREATE TABLE again (n INT)", create);
+        List<List<String>> blocks = List.of(
+                List.of("TRUNCATE again", "DROP SOURCE again; " + create),
+                List.of("DROP SOURCE again; " + create + "; TRUNCATE again", "SELECT 1"),
+                List.of("TRUNCATE again", "ALTER SOURCE again RESTART AT EARLIEST"));
+        for (List<String> block : blocks) {
+            try (Connection other = rig.cluster.connect(0);
+                    Statement statement = other.createStatement()) {
+                statement.execute("BEGIN; " + block.getFirst());
+                rig.send("again", "{'n': 1}");
+                rig.await("SELECT count(*) FROM again", String.valueOf(blocks.indexOf(block) + 1));
+                if (block.getLast().contains("RESTART")) {
+                    rig.run("ALTER SOURCE again PAUSE");
+                }
+                assertFails("40001", () -> statement.execute(block.getLast() + "; COMMIT"));
+            }
+        }
     }
 
     @Test
