@@ -72,6 +72,9 @@ public sealed interface ObjectStatement {
 
     record DropIndex(List<String> names, boolean ifExists, boolean cascade) implements ObjectStatement {}
 
+    /** A call of setval, on the sequence of an identity column. */
+    record SetSequence(String name, long value, boolean isCalled) implements ObjectStatement {}
+
     /** The types may be left out. */
     record AggregateName(String name, List<Type> types) {}
 

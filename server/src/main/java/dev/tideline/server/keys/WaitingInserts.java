@@ -5,6 +5,7 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.Expression;
 import dev.tideline.storage.WriteSet;
 import dev.tideline.storage.keys.RowAllowance;
 import java.lang.ref.WeakReference;
@@ -147,6 +148,23 @@ public final class WaitingInserts {
                 .anyMatch(entry -> !entry.rows.action().arbiters().isEmpty());
     }
 
+    /**
+     * After {@link #resolveAll}, whether a statement may have replaced the row of one that proposed none of the same keys: by
+     * way of a key that an update has kept or changed.
+     */
+    boolean mayHideRowsOfOtherKeys(long addedRows) {
+        List<Integer> key =
+                table.keys().stream().flatMap(own -> own.columns().stream()).toList();
+        return entries.stream().mapToLong(entry -> entry.result.count()).sum() > addedRows
+                && (table.keys().size() > 1
+                        || entries.stream()
+                                .flatMap(entry -> entry.rows.action().update().stream())
+                                .anyMatch(update -> key.stream()
+                                        .anyMatch(column -> !(update.row().get(column)
+                                                        instanceof Expression.Reference kept
+                                                && kept.column() % update.row().size() == column))));
+    }
+
     /** Of the keys that its unresolved statements are about to tell their client of. */
     long[] hashesToTell() {
         return hashesOf(entries.subList(resolved, entries.size()).stream()
@@ -197,7 +215,7 @@ public final class WaitingInserts {
     }
 
     /** For REPEATABLE READ, after {@link #resolveAll}. An upsert that wrote nothing would otherwise meet no conflict. */
-    void requireSameCountsIn(KeyedSnapshot latest) {
+    void requireSameCountsIn(KeyResolution.Finder latest) {
         List<ProposedRows> statements = statementsOf(entries);
         List<ProposedRows.Result> results = new KeyResolution(table, statements).apply(statements, latest);
         if (IntStream.range(0, entries.size())
@@ -222,7 +240,7 @@ public final class WaitingInserts {
         return entry.isTold && entry.result.count() == 0;
     }
 
-    /** The transaction itself does not change the table while rows wait. */
+    /** The transaction itself does not change the table while rows wait: {@link KeyedWrites} sees to that. */
     @SuppressWarnings("ReferenceEquality")
     private boolean restsOn(KeyedSnapshot snapshot) {
         return snapshot.committed().filter(content -> content == basis.get()).isPresent();
