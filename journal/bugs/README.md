@@ -4,12 +4,15 @@ Generated: see [the journal](../README.md).
 
 ## access
 - [A fresh view lent its rights to a function](access/a-fresh-view-lent-its-rights-to-a-function.md)
+- [`ALTER CONNECTION` undid another's change](access/alter-connection-undoes-anothers-change.md): the twin of a bug in `ALTER LOCATION`.
 - [ALTER LOCATION put old keys back](access/alter-location-undoes-a-confirmed-change-of-keys.md)
 - [An old snapshot kept a policy's old function](access/an-old-snapshot-kept-a-policys-old-function.md)
 - [Any writer could redefine another's aggregate](access/any-writer-redefines-anothers-aggregate.md)
 - [A costly verifier starved a node](access/costly-verifier-starves-a-node.md)
+- [`down` lost the last audit entries](access/down-loses-the-last-audit-entries.md): the nodes that stopped last found no three replicas.
 - [A dropped user made an admin](access/dropped-user-comes-back-as-admin.md)
 - [Dropping a moved table opened its past](access/dropping-a-moved-table-opens-its-past.md)
+- [A lost file of the audit trail stopped every backup](access/lost-audit-file-stops-every-backup.md): no statement could name the trail's table, not even `SALVAGE`.
 - [Many connections guess a password faster than one](access/many-connections-guess-faster.md) (**no fix**)
 - [A member cannot bring back a role's table](access/member-cannot-undrop-a-teams-table.md)
 - [A moved read ignored revoked USAGE](access/moved-read-ignores-revoked-schema-usage.md)
@@ -46,11 +49,14 @@ Generated: see [the journal](../README.md).
 - [Overload left the catalog without a leader](catalog/busy-machine-leaves-no-leader.md)
 - [A cancelled COMMIT left one node with another catalog](catalog/cancelled-commit-splits-one-nodes-catalog.md)
 - [Commits waited behind shuffles](catalog/commits-wait-behind-shuffles.md)
+- [A conversion forgot a NOT NULL that came meanwhile](catalog/conversion-forgets-a-not-null-that-came-meanwhile.md): An ALTER was tied to a list of facts about its table, and the list had gaps.
+- [DROP TYPE missed an open block](catalog/drop-type-misses-an-open-block.md): Neither the lookup of a type nor the search for its name was checked at the commit.
 - [A dropped column's default outlived erasure](catalog/dropped-columns-default-outlives-erasure.md)
 - [Dropping a table undid a REVOKE](catalog/dropping-a-table-undoes-a-revoke.md)
 - [Elections waited for the voters that were silent](catalog/elections-wait-for-silent-voters.md): two mechanisms started elections, and a candidate of one could not vote for the other's until its own round had timed out.
 - [Enums ran out of OIDs, and their tables could not be loaded](catalog/enums-ran-out-of-oids-and-could-not-be-loaded.md)
 - [One voter's folder from an earlier cluster destroyed the catalog](catalog/folder-of-earlier-cluster-destroys-catalog.md)
+- [A half-cut leader never stepped down](catalog/half-cut-leader-never-steps-down.md): the one voter that it reached took its requests for a sign of health, and backed no election.
 - [A half-sent commit outlived erasure](catalog/half-sent-commit-outlives-erasure.md)
 - [Large views stopped every voter for good](catalog/large-views-stop-cluster-for-good.md)
 - [The last release opened upgraded folders, and read them otherwise](catalog/last-release-opens-upgraded-folders.md)
@@ -64,10 +70,14 @@ Generated: see [the journal](../README.md).
 - [A node that was left running across an override](catalog/node-left-running-across-an-override.md)
 - [A node whose joining an override gave up was refused for good](catalog/node-whose-joining-was-lost-is-refused.md)
 - [An old snapshot confirmed the drop of a column that stayed](catalog/old-snapshot-confirms-a-drop-of-a-column-that-stays.md)
+- [One process believes an old disk](catalog/one-process-believes-an-old-disk.md) (**no fix**): nothing can show it, and PostgreSQL believes one too.
+- [One reader took every lock](catalog/one-reader-takes-every-lock.md): no user's share of the 4,096 locks was bounded.
+- [An open block broke the check of a widened column](catalog/open-block-breaks-a-check-of-a-widened-column.md): A writer was tied to a check's text, but not to the types that give it its meaning.
 - [The override deleted rows that its catalog listed](catalog/override-deletes-rows-that-it-lists.md)
 - [An override is lost when Raft starts again](catalog/override-is-lost-when-raft-starts-again.md)
 - [An override leaves two histories](catalog/override-leaves-two-histories.md) (**no fix**)
 - [An override passed over the voter with the latest log](catalog/override-passes-over-a-new-voter.md)
+- [A power cut lost the recent past](catalog/power-cut-loses-the-recent-past.md): the record of past versions was not synced, and a start threw away the log's entries that could have mended it.
 - [A power cut made every voter discard its log](catalog/power-cut-sets-every-log-aside.md)
 - [Two CREATE TABLE IF NOT EXISTS ... AS gave an internal error](catalog/racing-create-if-not-exists-as-is-an-internal-error.md)
 - [Three nodes that died in turn could stop three voters](catalog/rack-of-two-voters-dying-in-turn-stops-reads.md)
@@ -79,15 +89,19 @@ Generated: see [the journal](../README.md).
 - [A subscriber missed rows after a restore](catalog/subscriber-misses-rows-after-a-restore.md)
 - [A successor that could not be elected vouched for its rack](catalog/successor-that-cannot-stand-vouches-for-its-rack.md)
 - [Three voters that turn slow at once can stop writes for seconds](catalog/three-slow-voters-stop-writes.md) (**open**)
+- [`--trust-disk`, left in a script, gave up later writes](catalog/trust-disk-left-in-a-script.md): the flag is now good for one override.
 - [Two nodes down during a change of voters stopped the cluster](catalog/two-nodes-down-after-voter-change-stop-cluster.md)
+- [A change of type dropped the foreign keys that named the column](catalog/type-change-drops-the-foreign-keys-that-name-a-column.md): A foreign key followed a widened column, but not a replaced one.
 - [A voter halted when it was refused a thread for an election](catalog/voter-halts-when-refused-a-thread.md) (**open**)
 - [A voter counted as caught up before it had synced](catalog/voter-is-caught-up-before-its-sync.md)
 - [A voter that could not apply an entry sometimes never closed](catalog/voter-never-closes-after-a-bad-entry.md)
 - [A voter of another override stopped the cluster](catalog/voter-of-another-override-stops-the-cluster.md)
 - [A voter that is restored with its memory passes no fence](catalog/voter-restored-with-its-memory.md) (**no fix**)
+- [Waiters for one lock stopped the cluster](catalog/waiters-for-one-lock-stop-the-cluster.md): each command about a lock went through all pairs of waiters, on every node.
 - [Writes stall under faults on saturated cores](catalog/writes-stall-on-saturated-cores.md) (**open**)
 
 ## clients
+- [An advisory lock was taken at Bind](clients/advisory-lock-is-taken-at-bind.md): opening a portal made its calls.
 - [pg_stat_activity did not give application_name](clients/application-name-is-not-listed.md)
 - [A bound write was skipped after a simple query](clients/bound-write-is-skipped-after-a-simple-query.md)
 - [Carriage returns and bad bytes were changed silently](clients/carriage-returns-are-altered.md)
@@ -122,6 +136,7 @@ Generated: see [the journal](../README.md).
 - [A parameter of `date` or `round` got the wrong type](clients/parameter-of-date-or-round-gets-the-wrong-type.md)
 - [Some parameters were stored otherwise than in PostgreSQL](clients/parameters-are-stored-as-other-values.md)
 - [A portal saw writes that were made after its Bind](clients/portal-sees-writes-after-its-bind.md)
+- [A prepared INSERT returned another column's value](clients/prepared-insert-returns-another-columns-value.md): only an `UPDATE` or a `DELETE` compared its columns with those that were described.
 - [A prepared statement gave values under each other's names](clients/prepared-statement-swaps-columns.md)
 - [A quoted time in a prepared statement followed a later zone](clients/prepared-time-literal-follows-a-later-zone.md)
 - [The proxy gave 40003 for a read](clients/proxy-gives-40003-for-a-read.md)
@@ -141,6 +156,7 @@ Generated: see [the journal](../README.md).
 - [`up` and `down` believed the folder over the cluster](clients/up-and-down-trust-the-folder.md)
 - [`up` said "Up." of nodes that did not answer](clients/up-calls-waiting-nodes-up.md)
 - [`up` failed where it should have said which voter is missing](clients/up-does-not-report-a-missing-voter.md)
+- [A write behind a migration returned shifted columns](clients/write-behind-a-migration-returns-shifted-columns.md): it was described before its wait, and bound again after it.
 
 ## coordination
 - [A dead relay's work went on](coordination/a-dead-relays-work-goes-on.md): workers finished a dead relay's job beside its stand-in's, so the rest of a scan was done twice.
@@ -182,6 +198,7 @@ Generated: see [the journal](../README.md).
 - [`load --create` made text of printed doubles](files/create-turns-printed-doubles-into-text.md)
 - [CSV with a value of over 16 MB could not be loaded](files/csv-with-a-huge-value-cannot-be-loaded.md)
 - [`--date-format` turned a column of amounts into text](files/date-format-turns-amounts-into-text.md)
+- [`--decimal-comma` was ignored in a CSV array](files/decimal-comma-is-ignored-in-a-csv-array.md): 1.234 was 1234 in one column, and 1.234 in the next.
 - [A power cut emptied a finished export](files/export-is-not-synced.md)
 - [Exports did not load back the same](files/exports-do-not-load-back-the-same.md)
 - [Filters miss printed doubles after `load --create`](files/filters-miss-printed-doubles-after-create.md)
@@ -208,17 +225,22 @@ Generated: see [the journal](../README.md).
 - [`load` on one processor called every node silent](files/load-on-one-processor-gives-up.md)
 - [`load` saved JSON as CSV](files/load-takes-json-for-csv.md)
 - [`load --load-id ""` saved its rows twice](files/load-with-an-empty-id-saves-twice.md)
+- [`load` worked out defaults in UTC](files/load-works-out-defaults-in-another-zone.md): `DEFAULT current_date` gave another day than under `COPY`.
 - [A large `metadata` folder outside an S3 location halted a node](files/metadata-folder-outside-a-location-halts-a-node.md)
 - [`load` read Parquet durations as seconds](files/parquet-durations-are-read-as-seconds.md)
 - [A Parquet export rounded values](files/parquet-export-rounds.md)
 - [A Parquet index past its dictionary was an internal error](files/parquet-index-past-its-dictionary-is-an-internal-error.md)
+- [A Parquet instant lost its offset in a text column](files/parquet-instant-loses-its-offset-in-a-text-column.md): it was printed as a local time.
 - [A replaced Parquet file kept giving its old rows](files/parquet-replaced-with-its-old-time-is-stale.md)
 - [Parquet turned a JSON null in an array into NULL](files/parquet-turns-json-null-in-an-array-into-null.md)
+- [A paused COPY left rows beside its successor's, on stores like MinIO](files/paused-copy-leaves-rows-on-minio.md): the successor now learns the uploads from a note outside the folder.
 - [A paused COPY removed another's mark](files/paused-copy-removes-anothers-mark.md)
 - [A plain `metadata` folder refuses its neighbours](files/plain-metadata-folder-refuses-its-neighbours.md)
 - [The losers of a race for a folder got the wrong error](files/racing-copy-to-gives-58000.md)
 - [Listing a foreign table in a silent store outlasted the deadline](files/silent-store-outlasts-the-deadline.md)
 - [A tiny Parquet page took a node's heap](files/tiny-parquet-page-takes-a-nodes-heap.md)
+- [A line of totals above a footnote was saved](files/totals-above-a-footnote-are-saved.md): lines with only a first field no longer hide it. Other totals cannot be told from rows.
+- [A workbook spoiled long amounts and open ends](files/workbook-spoils-long-amounts-and-open-ends.md): a `NUMERIC` column passed for an average, and the last microsecond rounded into the year 10000.
 
 ## memory
 - [A broadcast proved large when its query could no longer start over](memory/a-broadcast-that-cannot-start-over.md)
@@ -226,6 +248,7 @@ Generated: see [the journal](../README.md).
 - [A slow or dead lender held up a gateway](memory/a-slow-lender-holds-up-a-gateway.md)
 - [A step that spilled stopped streaming, though EXPLAIN said that it streams](memory/a-step-that-spills-stops-streaming.md)
 - [A table of long texts doubled past what a small heap could give](memory/a-table-of-texts-doubles-past-the-heap.md)
+- [Counting a fresh view halted its gateway](memory/counting-a-fresh-view-halts-its-gateway.md): A fresh materialized view put a copy of each shared text into its reader's plan.
 - [A deep expression outlasted its cancel](memory/deep-expression-outlasts-its-cancel.md)
 - [Deep statements outgrew a node's memory](memory/deep-statements-outgrow-node-memory.md)
 - [Finite recursions were refused as endless](memory/finite-recursion-gets-53200.md) (**open**)
@@ -234,6 +257,8 @@ Generated: see [the journal](../README.md).
 - [A huge product gave a cursor no rows](memory/huge-product-gives-a-cursor-no-rows.md) (**open**)
 - [Resting cursors over recursions fail a small query](memory/idle-cursors-over-recursions-fail-a-small-query.md)
 - [Idle sessions filled a gateway](memory/idle-sessions-fill-a-gateway.md)
+- [An insert of a repeated text into a table with a key halted a node](memory/insert-of-a-repeated-text-into-a-keyed-table-halts-a-node.md): Rows that shared a text passed for small, and were then boxed.
+- [A backlog of short messages halted nodes](memory/kafka-backlog-halts-nodes.md): a commit was bounded by its messages' bytes, and not by its rows'.
 - [Late branches waited behind a missing partition](memory/late-branches-wait-behind-a-missing-partition.md) (**open**)
 - [Long series and chains got 53200](memory/long-series-gets-53200.md)
 - [Groupings and sorts of long texts got 53200](memory/long-texts-get-53200.md)
@@ -249,6 +274,7 @@ Generated: see [the journal](../README.md).
 - [Large queries through one gateway failed each other](memory/queries-side-by-side-get-53200.md)
 - [A recursion that had sent two rows got 53200 for its neighbours](memory/query-that-has-sent-two-rows-is-failed-by-its-neighbours.md) (**open**)
 - [Reachability through a hub ran out of memory](memory/reachability-through-a-hub-runs-out-of-memory.md)
+- [A repeated dashboard halted every gateway](memory/repeated-dashboard-halts-every-gateway.md): Kept groups that shared a long text were small as states, and filled the heap as values.
 - [CREATE TABLE AS of long texts got 53200](memory/storing-long-texts-gets-53200.md)
 - [A scan that had sent rows was failed by other queries](memory/streaming-scan-is-crowded-out.md)
 - [A subscription ran out of memory on one commit](memory/subscription-runs-out-of-memory-on-one-commit.md)
@@ -257,6 +283,9 @@ Generated: see [the journal](../README.md).
 - [Joins and sorts of a few long texts got 53200](memory/uneven-texts-get-53200.md)
 - [Queries that had sent a row got 53200 for sizes that nobody foresaw](memory/unforeseen-sizes-get-53200.md) (**open**)
 - [Unpacked statistics filled a gateway for good](memory/unpacked-statistics-fill-a-gateway.md)
+- [An upsert of long keys got 53200](memory/upsert-of-long-keys-gets-53200.md): A transaction kept 131,072 written keys, whatever their length.
+- [An upsert onto wide rows halted a node](memory/upsert-onto-wide-rows-halts-a-node.md): Parts were cut by the size of the proposed rows, and the stored ones came whole.
+- [An upsert that appended to texts got 53200](memory/upsert-that-appends-to-texts-gets-53200.md): `DO UPDATE` and `RETURNING` were given whole batches, however long their values.
 - [A waiter lost the room that it had made](memory/waiters-lose-the-room-they-make.md)
 - [A wide wave failed its recursion](memory/wide-wave-fails-recursion.md)
 
@@ -265,6 +294,7 @@ Generated: see [the journal](../README.md).
 - [unnest, array_agg and IN under OR are slower than in DuckDB](operators/arrays-are-slower-than-in-duckdb.md) (**open**)
 - [An exception on the control thread was only logged](operators/exceptions-on-the-control-thread.md)
 - [A HAVING missed groups on a full heap](operators/having-misses-groups-on-a-full-heap.md)
+- [A large join of two SRIDs was silently empty](operators/large-join-of-two-srids-is-silently-empty.md): the index ruled out pairs on which the condition would have failed.
 - [A recursion in rounds worked out a subquery twice](operators/large-recursion-runs-a-subquery-twice.md)
 - [A proved product gave its value or 53200, by timing](operators/product-fails-by-timing.md)
 - [An error above a LIMIT gave no rows and no error](operators/rows-lost-when-an-error-starts-a-query-over.md)
@@ -302,37 +332,48 @@ Generated: see [the journal](../README.md).
 - [A month of history was thirty days](sql/a-month-of-history-is-thirty-days.md)
 - [Adding decimals dropped digits](sql/adding-decimals-drops-digits.md)
 - [An aggregate's name took no schema](sql/aggregates-name-takes-no-schema.md)
+- [ALTER TABLE did not drop first](sql/alter-table-does-not-drop-first.md): Actions ran as written, so a new check could be dropped by its own statement.
 - [Calls of arg_max take one row](sql/arg-max-takes-one-row.md)
 - [CASE ran its subquery once for each WHEN](sql/case-runs-its-subquery-for-each-when.md)
 - [A cast of a constant declared no scale](sql/cast-of-a-constant-declared-no-scale.md)
 - [coalesce shifted a vector's subscripts](sql/coalesce-shifts-a-vectors-subscripts.md)
 - [A condition with a subquery guarded nothing](sql/condition-with-a-subquery-guards-nothing.md)
 - [A constant failed only with a row](sql/constant-output-fails-only-with-a-row.md)
+- [A copied table forgot a time's precision](sql/copied-table-forgets-a-times-precision.md): only the positive half of a column's modifier was carried over.
 - [Copies of a recursion took each other's rounds](sql/copies-of-a-recursion-took-each-others-rounds.md)
+- [`LIKE` of a view forgot lengths and precisions](sql/copy-of-a-view-forgets-a-length.md): a view records only its columns' types.
 - [A read that a helper declined was listed twice](sql/declined-read-is-listed-twice.md)
 - [Doubles stood in for two kinds of decimal](sql/doubles-stand-in-for-decimals.md)
+- [DROP FOREIGN TABLE dropped an ordinary table](sql/drop-foreign-table-drops-an-ordinary-table.md): The grammar read the word FOREIGN, and threw it away.
 - [A dump cut the last character off a listed view](sql/dump-cuts-the-last-character-off-a-listed-view.md)
 - [A dump left out the zone in which a quoted time was written](sql/dump-leaves-out-the-zone-of-a-quoted-time.md)
 - [The dump of a `NUMERIC` column is not restored](sql/dump-of-a-numeric-column-is-not-restored.md)
 - [A dump with a regclass default could not be restored](sql/dump-with-a-regclass-default-cannot-be-restored.md)
 - [An enum that is read AS OF an earlier commit is another type](sql/enum-of-the-past-is-another-type.md)
-- [Enums and padded texts lost their meaning](sql/enums-and-padded-texts-lost-their-meaning.md) (**open**)
+- [Enums and padded texts lost their meaning](sql/enums-and-padded-texts-lost-their-meaning.md)
 - [One ratio differed from itself](sql/equal-ratios-compare-unequal.md)
+- [Foreign keys' actions were accepted and never run](sql/foreign-key-actions-are-accepted-and-never-run.md): ON DELETE CASCADE deleted nothing. It is now refused, unless the key says NOT ENFORCED.
+- [The geohash of a shape was a character short](sql/geohash-of-a-shape-is-a-character-short.md): we believed that PostGIS counts only pairs of bits.
 - [A group of minus zero](sql/grouping-flips-minus-zero.md) (**replaced**)
 - [GROUPING in a subquery](sql/grouping-in-a-subquery-answers-for-the-wrong-query.md)
+- [Grouping sets merged two keys that bind alike](sql/grouping-sets-merge-keys-that-bind-alike.md): a built-in that ignores its argument made two keys one value.
 - [Grouping sets take two calls of a function for one key](sql/grouping-sets-take-two-calls-for-one-key.md): keys are known by their inlined values, so calls that differ only in an unused argument are one key.
 - [An infinite RANGE offset gave infinite keys an empty frame](sql/infinite-range-offset.md)
 - [Intervals were saved as other values](sql/interval-text-is-misread.md)
 - [Some invalid SQL was accepted](sql/invalid-requests-are-accepted.md)
 - [The star of a function of one value](sql/json-of-a-function-star-wraps-its-value.md)
 - [JSON of a row that an outer join did not find](sql/json-of-a-missing-outer-join-row-makes-up-rows.md)
+- [Some JSON paths differed from PostgreSQL](sql/json-paths-differ-from-postgresql.md): `starts with` unwrapped its prefix, and names were only letters.
 - [Unchecked JSON records, and WITH TIES of NULL](sql/json-records-and-null-ties-are-not-checked.md)
 - [`\w` dropped the vowels of Indic words](sql/letters-are-alphabetic.md)
 - [Two calls of string_agg did not line up](sql/lists-do-not-line-up.md)
+- [Long constraint names differed from PostgreSQL's](sql/long-constraint-names-differ-from-postgresql.md): We cut a name's end, where PostgreSQL cuts the longer of its two parts.
+- [A column's new type read its default and checks anew](sql/new-column-type-rereads-defaults-and-checks.md): They are kept as text, in which a quoted constant takes its type from the column.
 - [An offset beside now() was ignored](sql/offset-in-a-time-literal-is-ignored.md) (**replaced**)
 - [An old regclass constant meant another table](sql/old-regclass-constant-means-another-table.md)
 - [Old views differed in powers and skipped midnights](sql/old-views-differ-in-powers-and-skipped-midnights.md)
 - [Old views with withdrawn forms did not answer](sql/old-views-with-withdrawn-forms-do-not-answer.md)
+- [Where two parts of a multipolygon overlap, a point was outside](sql/overlap-of-a-multipolygon-counts-as-outside.md): the library counts crossings over all rings together.
 - [OVERLAPS beside dates dropped the time of day](sql/overlaps-beside-dates-drops-the-time-of-day.md)
 - [An analyst's aggregate could replace a window function](sql/own-aggregate-replaces-window-function.md)
 - [A parameter changed its type between uses](sql/parameter-changes-type-between-uses.md)
@@ -354,8 +395,12 @@ Generated: see [the journal](../README.md).
 - [A subscription ended when an unread column changed](sql/subscription-ends-when-an-unread-column-changes.md)
 - [A table from a query lost its lengths](sql/table-from-a-query-loses-its-lengths.md)
 - [A table made from a query rounded later inserts](sql/table-from-a-query-rounds-later-inserts.md)
+- [Text after a shape was dropped](sql/text-after-a-shape-is-dropped.md): with one bracket misplaced, a polygon was saved without its hole.
 - [Three calls of functions that differed from PostgreSQL's](sql/three-calls-of-functions-that-differed.md)
 - [Tiny decimals lost digits, and huge ones overflowed](sql/tiny-and-huge-decimals.md)
+- [TRUNCATE ... CASCADE left the referring rows](sql/truncate-cascade-leaves-the-referring-rows.md): The word was thrown away, so a nightly reload doubled a total.
+- [A change of type checked rows half way](sql/type-change-checks-rows-half-way.md): Each column was converted and checked by itself, by an UPDATE.
+- [A change of type stored its hidden column in JSON](sql/type-change-stores-its-hidden-column-in-json.md): The conversion was the text of an UPDATE, which saw the half-made table.
 - [An upgrade broke a view without listing it](sql/upgrade-breaks-a-view-without-listing-it.md)
 - [An upgrade changed views of 55de217c without listing them](sql/upgrade-changes-views-of-55de217c-without-listing-them.md)
 - [An upgrade changed what old defaults store](sql/upgrade-changes-what-old-defaults-store.md)
@@ -370,6 +415,7 @@ Generated: see [the journal](../README.md).
 - [Tables that earlier builds made from a query still round (open)](sql/what-earlier-builds-defined.md) (**replaced**)
 - [What the type NUMERIC broke](sql/what-numeric-broke.md)
 - [WHERE did not guard a division by today's date](sql/where-no-longer-guards-a-division-by-todays-date.md)
+- [Shapes on one meridian touched, though far apart](sql/zones-on-one-meridian-touch-though-far-apart.md): four signs of rounding noise looked like a crossing.
 
 ## storage
 - [A question does not keep a former voter's log](storage/a-question-does-not-keep-a-log.md)
@@ -382,6 +428,7 @@ Generated: see [the journal](../README.md).
 - [A crash after the manifest leaves no spare](storage/crash-after-manifest-leaves-no-spare.md)
 - [A crashed node's temporary tables stayed until it returned](storage/crashed-nodes-temporary-tables-stay.md)
 - [A delete removed an equal row that was inserted later](storage/delete-removes-an-equal-row-inserted-later.md)
+- [Drains, one at a time, lost the past](storage/drains-one-at-a-time-lose-the-past.md): a drain ended when its node was switched off, 30 seconds before anyone copied the files that only the past needs.
 - [Two drains that wait, and should](storage/drains-that-wait.md)
 - [A table dropped just after a restore was gone for good](storage/drop-just-after-a-restore-cannot-be-undone.md)
 - [Erased rows stay in a node's memory](storage/erased-rows-stay-in-memory.md): kept broadcasts and the planner's samples never expired, so deleted rows outlived `erase_within` in the heap.
@@ -398,6 +445,7 @@ Generated: see [the journal](../README.md).
 - [Notes of rewrites left with their nodes](storage/notes-of-rewrites-are-not-repaired.md)
 - [An old snapshot's files were not repaired](storage/old-snapshots-files-are-not-repaired.md)
 - [One cut link stopped all deletion](storage/one-cut-link-stops-deletion.md)
+- [One process moved saved rows beneath a late mount](storage/one-process-moves-saved-rows-beneath-a-late-mount.md): a start made a missing `--data` folder again, on the disk beneath.
 - [Files that only an open transaction needs are not repaired](storage/open-transactions-files-are-not-repaired.md)
 - [An override from a backup lost to an earlier override](storage/override-from-a-backup-loses-to-an-earlier-one.md) (**replaced**)
 - [An override lost a tiled segment that had deleted rows](storage/override-loses-a-masked-tiled-segment.md)
@@ -407,6 +455,7 @@ Generated: see [the journal](../README.md).
 - [A drain ended a paused gateway's blocks](storage/paused-draining-gateway-loses-its-block.md)
 - [A gateway that was paused for five minutes lost its snapshot](storage/paused-gateway-loses-its-snapshot.md) (**open**)
 - [pg_dump leaves out partition keys and retention](storage/pg-dump-leaves-out-keys-and-retention.md)
+- [A power cut after `up` emptied its files](storage/power-cut-after-up-empties-its-files.md): each small file was written in its own way, and those of `up` were never synced.
 - [A rare lookup takes over a second beside long scans and a slow disk](storage/rare-lookup-waits-for-a-slow-disk.md) (**open**)
 - [Repair waited for a replica that could not read](storage/repair-waits-for-replica-that-cannot-read.md)
 - [A node with a replaced disk looked healthy for a moment](storage/replaced-disk-looks-healthy.md)
@@ -431,7 +480,9 @@ Generated: see [the journal](../README.md).
 - [A write on two racks stayed in one](storage/write-on-two-racks-stays-in-one.md)
 
 ## testing
+- [A hung disk seemed to cost more copies than it had](testing/a-hung-disk-seemed-to-cost-more-copies-than-it-had.md): the test's pipes have no size, so the balancer filled the disk that it had listed.
 - [Bystanders passed for work that went on after a cancel](testing/bystanders-passed-for-work-that-went-on.md)
+- [`LargeGraphTest` raced the clock](testing/large-graph-test-raced-the-clock.md): it wanted a closure of five million edges within eight seconds.
 - [A checkout ran the commands of its earlier release](testing/old-jars-shadow-a-new-release.md)
 - [The test of the day on disk lacks a figure](testing/the-day-on-disk-lacks-a-figure.md): the test asked for a figure that only some seeds give on a slow machine, and took its seed from the clock.
 - [The soak could not read its own join in time](testing/the-soak-could-not-read-its-own-join.md)
@@ -441,26 +492,39 @@ Generated: see [the journal](../README.md).
 
 ## writes
 - [A source that is behind slows down](writes/a-source-that-is-behind-slows-down.md): once a commit took over 500 ms, each commit saved one poll of one partition, however large the backlog.
+- [One block saved a primary key twice](writes/block-saves-a-primary-key-twice.md): rows that workers stored overtook rows that waited in memory.
+- [A commit needed the owner to save an identity](writes/commit-needs-the-owner-to-save-an-identity.md): A block's own counter was saved as an ALTER by its last writer.
 - [On eight nodes, commits and the queries beside them are slower than in the last release](writes/commits-on-eight-nodes-are-slower.md): with events arriving, commits took three times as long as at 0171020f, and queries' p99 up to twice. The causes were the wait for company and the keepers of dashboards, and small clusters now have neither.
+- [Compaction failed a REPEATABLE READ upsert](writes/compaction-fails-a-repeatable-read-upsert.md): a look at the latest state moved the block's deletes out of its own snapshot.
 - [Making sure of a table took its load id](writes/create-if-not-exists-takes-a-load-id.md) (**replaced**)
+- [A duplicate key went unreported before a ROLLBACK](writes/duplicate-key-is-not-reported-in-its-batch.md): the keys of inserts were looked up only before reads, writes and commits.
 - [An empty write let a repeat drop confirmed rows](writes/empty-write-lets-a-repeat-drop-confirmed-rows.md) (**replaced**)
 - [A first DROP is called already saved](writes/first-drop-is-called-already-saved.md) (**replaced**)
 - [A first swap was called already saved](writes/first-swap-is-called-already-saved.md) (**replaced**)
 - [The first try of a load was called already saved](writes/first-try-of-a-load-is-called-already-saved.md) (**replaced**)
+- [A full identity had good messages rejected](writes/full-identity-rejects-good-messages.md): its overflow was blamed on whichever message came next.
+- [A held key stalled the inserts of other keys](writes/held-key-stalls-inserts-of-other-keys.md): a group waited for all its members' keys, and a busy block never lost one.
+- [An INSERT behind LOCK TABLE saved stale rows](writes/insert-behind-a-table-lock-saves-stale-rows.md): it read first, and waited afterwards.
 - [An INSERT in a block missed a confirmed ALTER](writes/insert-in-a-block-misses-a-confirmed-alter.md)
+- [INSERT ... SELECT ... RETURNING drew no trailing identity](writes/insert-select-returning-draws-no-identity.md): whether a column was left out was guessed from the plan's shape.
+- [A session that had lost its advisory lock dropped a table](writes/lapsed-lock-holder-drops-a-table.md): a lone definition went to the catalog without its session's locks.
 - [A very large delete conflicts with changes to other rows](writes/large-delete-conflicts-with-other-rows.md)
 - [Lazy repeats in a marked SIMILAR pattern were refused](writes/lazy-repeats-in-a-marked-similar-pattern.md)
 - [A load id went to an unrelated write](writes/load-id-goes-to-unrelated-write.md) (**replaced**)
 - [Random histories saved a load twice](writes/load-ids-under-random-histories.md) (**replaced**)
 - [`load` said "Saved 2 rows" and added none](writes/load-says-saved-and-adds-nothing.md)
+- [A message without one table's members was called bad](writes/message-without-its-members-is-called-bad.md): a rule against wrapped messages was applied to each table by itself.
 - [An old load id of a dropped user was saved twice](writes/old-load-id-of-a-dropped-user-is-saved-twice.md)
+- [An old load that was repeated onto a key was called unsaved](writes/old-load-repeated-onto-a-key-is-called-unsaved.md): the gateway did not know earlier releases' load ids for repeats.
 - [One writer could use up everybody's load ids](writes/one-user-fills-the-load-ids.md)
 - [An ordered preparation was called saved](writes/ordered-preparation-is-called-saved.md) (**replaced**)
 - [pandas saved a frame twice under one load id](writes/pandas-commits-before-its-rows.md) (**replaced**)
 - [Paused loads held up every COPY](writes/paused-loads-block-every-copy.md)
+- [A policy shuffled an INSERT's rows and their ids](writes/policy-shuffles-an-inserts-rows-and-their-ids.md): nothing kept the order of a write's rows across a join or a union.
 - [A prepared load was called saved, though it never was](writes/prepared-load-is-called-saved-though-it-never-was.md) (**replaced**)
 - [Some writes were refused needlessly, or with the wrong error](writes/refusals-after-the-load-id-fixes.md) (**replaced**)
 - [A repeat by another user is saved again](writes/repeat-by-another-user-is-saved-again.md) (**replaced**)
+- [A repeat could not fill a temporary table with a key](writes/repeat-cannot-fill-a-keyed-temporary-table.md): every table was taken for the repeat's.
 - [A repeat could not see its staging table](writes/repeat-cannot-see-its-staging-table.md) (**replaced**)
 - [A repeat dropped a column that its first try had added](writes/repeat-drops-a-column-that-its-first-try-added.md) (**replaced**)
 - [A repeat dropped a source that was made again](writes/repeat-drops-a-source-that-was-made-again.md) (**replaced**)
@@ -480,17 +544,26 @@ Generated: see [the journal](../README.md).
 - [A repeat through a temporary table was refused](writes/repeat-through-a-temporary-table-is-refused.md)
 - [A repeat truncates the table that took its name](writes/repeat-truncates-the-table-that-took-its-name.md) (**replaced**)
 - [A REPEATABLE READ block changed things by their old names](writes/repeatable-read-block-changes-columns-by-their-old-names.md)
+- [REPEATABLE READ called a deleted key a duplicate](writes/repeatable-read-calls-a-deleted-key-a-duplicate.md): the key was looked up only in the old snapshot.
 - [A COPY without a last line break could not be repeated](writes/repeated-copy-is-refused.md) (**replaced**)
 - [Repeated long texts blocked compaction, and a drain](writes/repeated-long-texts-block-compaction-and-drain.md)
+- [Reading a topic again doubled rows](writes/rereading-a-topic-doubles-rows.md): a `TRUNCATE` did not take a new start of a source for filling its table again.
+- [A restarted identity repeated a kept value](writes/restarted-identity-repeats-a-kept-value.md): Rows that came beside a restart kept their old numbers.
 - [Deletes that were rolled back made a small one conflict](writes/rolled-back-deletes-make-a-one-row-delete-conflict.md)
+- [A rolled-back migration left a key unenforced](writes/rolled-back-migration-leaves-a-key-unenforced.md): hashes of keys were cached by ordinals, which a rollback gives back.
 - [A savepoint hid a failure from the load id](writes/savepoint-hides-a-failure-from-a-load-id.md) (**replaced**)
 - [The shell left its load id behind](writes/shell-leaves-its-load-id-behind.md)
 - [A slow gateway forgot the load id in a read](writes/slow-gateway-forgets-the-load-id-in-a-read.md)
+- [A star beside an advisory lock locked another key](writes/star-beside-an-advisory-lock-locks-another-key.md): a star was counted as one column.
 - [A stranger made a first load pass for saved](writes/stranger-makes-a-first-load-pass-for-saved.md) (**replaced**)
 - [A stranger marked a table by CREATE TABLE IF NOT EXISTS](writes/stranger-marks-a-table-by-create-if-not-exists.md) (**replaced**)
+- [A subscription missed upserts that shared a commit](writes/subscription-misses-upserts-that-share-a-commit.md): a group of transactions wrote only each key's last version.
+- [LOCK TABLE did not wait for an open write](writes/table-lock-does-not-wait-for-an-open-write.md): the catalog knew nothing of writes that were not committed.
 - [Two reloads by TRUNCATE doubled a table](writes/two-reloads-by-truncate-double-a-table.md)
+- [An undropped table drew an identity value again](writes/undropped-table-draws-an-identity-value-again.md): A block's own counter was saved as an ALTER, which a dropped table cannot take.
 - [Another user's load id swallowed a load](writes/user-without-role-swallows-a-load.md) (**replaced**)
 - [A write is called complete before it is saved (open)](writes/write-is-complete-before-its-sync.md) (**no fix**)
+- [A write was saved long after its client had hung up](writes/write-is-saved-long-after-its-client-hung-up.md): a statement that slept never looked for its client.
 - [A write lost its values when a column was rebuilt](writes/write-loses-its-values-when-a-column-is-rebuilt.md)
 - [Dropping a renamed column hid the rename from a write](writes/write-to-a-renamed-and-dropped-column-commits-without-its-values.md)
 - [A written NULL became a swapped column's default](writes/written-null-becomes-the-default-of-a-swapped-column.md)

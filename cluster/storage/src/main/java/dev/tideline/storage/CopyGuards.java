@@ -4,6 +4,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Premise;
+import dev.tideline.catalog.state.SourceChange;
 import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.table.TableSnapshot;
@@ -19,8 +20,8 @@ import java.util.stream.Stream;
  * either or deletes from it. PostgreSQL makes that safe by a lock, from the table's first ALTER or DROP. Here the commit
  * requires that its rows have not changed since that statement.
  *
- * <p>So does that of a TRUNCATE, where rows that it did not see must not stay: if the transaction fills the table again, or
- * if they may have been saved before the statement.
+ * <p>So does that of a TRUNCATE, where rows that it did not see must not stay: if the transaction fills the table again or
+ * has a source read anew, or if they may have been saved before the statement.
  */
 final class CopyGuards {
     /** A step that alters or drops a table, and the rows that it saw there. */
@@ -76,6 +77,7 @@ final class CopyGuards {
         }
         for (Truncation truncation : truncations.reversed()) {
             if (truncation.mayBeOld()
+                    || steps.stream().anyMatch(CopyGuards::readsTopicAnew)
                     || addsRows(
                             steps.subList(truncation.step(), steps.size()),
                             truncation.seen().table())) {
@@ -83,6 +85,12 @@ final class CopyGuards {
             }
         }
         return List.copyOf(guarded);
+    }
+
+    private static boolean readsTopicAnew(TransactionStep step) {
+        return step instanceof Define define
+                && define.command() instanceof Command.ChangeSources(SourceChange change)
+                && (change instanceof SourceChange.CreateSource || change instanceof SourceChange.Restart);
     }
 
     private static boolean addsRows(List<TransactionStep> steps, long table) {

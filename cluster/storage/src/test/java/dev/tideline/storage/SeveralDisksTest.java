@@ -64,8 +64,9 @@ class SeveralDisksTest {
             Set<Long> struckOffThoughSound = ConcurrentHashMap.newKeySet();
             cluster.catalog.interceptor = (node, command) -> {
                 if (node == 1 && command instanceof Command.ChangeReplicas(long upload, var changes) && upload == 0) {
-                    Set<Long> sound = segmentsIn(
-                            IntStream.range(0, 3).filter(other -> other != disk).mapToObj(other -> cluster.folder(1, other)));
+                    Set<Long> sound = segmentsIn(IntStream.range(0, 3)
+                            .filter(other -> other != disk)
+                            .mapToObj(other -> cluster.folder(1, other)));
                     changes.stream().map(Command.ReplicaChange::segment).forEach(segment -> {
                         if (struckOff.add(segment) && sound.contains(segment)) {
                             struckOffThoughSound.add(segment);
@@ -86,7 +87,9 @@ class SeveralDisksTest {
                                 && countsByDisk(cluster, 1, "t", 3).get(disk) == 0);
                 // The balancer may move copies there until the disk is doubted, so it is listed only now.
                 Path failed = cluster.folder(1, disk);
-                assertThat(struckOff).isNotEmpty().isSubsetOf(segmentsIn(Stream.of(failed, DiskFault.awayFrom(failed))));
+                assertThat(struckOff)
+                        .isNotEmpty()
+                        .isSubsetOf(segmentsIn(Stream.of(failed, DiskFault.awayFrom(failed))));
                 assertThat(struckOffThoughSound).isEmpty();
                 assertThat(cluster.read("t")).isEqualTo(ids(0, ROWS));
 
@@ -235,7 +238,8 @@ class SeveralDisksTest {
     }
 
     private static Set<Long> segmentsIn(Stream<Path> disks) {
-        return disks.flatMap(disk -> Stream.ofNullable(disk.resolve("segments").toFile().listFiles()))
+        return disks.flatMap(disk ->
+                        Stream.ofNullable(disk.resolve("segments").toFile().listFiles()))
                 .flatMap(Stream::of)
                 .map(file -> SegmentStore.named(file.toPath()).orElseThrow().segment())
                 .collect(Collectors.toSet());

@@ -53,9 +53,7 @@ public final class Geometries {
         if (OTHER_KINDS.matcher(body).find()) {
             throw otherKind();
         }
-        if ((body.contains("RING") && !body.contains("STRING"))
-                || body.contains("#")
-                || !isOneShape(body)) {
+        if ((body.contains("RING") && !body.contains("STRING")) || body.contains("#") || !isOneShape(body)) {
             throw invalid("it is not WKT, such as POINT(13.4 52.5)");
         }
         Geometry shape = checked(() -> {

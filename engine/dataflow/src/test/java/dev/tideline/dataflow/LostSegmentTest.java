@@ -124,12 +124,16 @@ class LostSegmentTest {
                 .max()
                 .orElseThrow();
         String sixSeconds = ENDLESS.replace("x = n)", "x = n WHERE hops < " + hops + ")");
-        long loops = patient.rows().stream().filter(row -> ((Number) row.getLast()).longValue() == 1).count();
+        long loops = patient.rows().stream()
+                .filter(row -> ((Number) row.getLast()).longValue() == 1)
+                .count();
 
         Trial trial = withAPartitionAway(memory);
         Client client = trial.start(sixSeconds, HEDGING);
         trial.cluster.runUntil(client::isOver, 5 * SECOND);
-        assertThat((long) client.rows().size()).as("rows two seconds after the deadline").isLessThan(10 + loops * hops);
+        assertThat((long) client.rows().size())
+                .as("rows two seconds after the deadline")
+                .isLessThan(10 + loops * hops);
 
         assertUnreachable(trial, client, 5 * SECOND);
         assertThat(Set.copyOf(client.rows())).hasSameSizeAs(client.rows()).hasSize((int) (10 + loops * hops));

@@ -8,7 +8,6 @@ import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.VectorBuilder;
@@ -39,9 +38,7 @@ public final class TextValues {
         this.hasDecimalComma = options.decimalComma() && CommonTypes.isNumber(column.type());
         Type element = column.type().element();
         boolean hasOptions = TimeValues.isTime(element) || (options.decimalComma() && CommonTypes.isNumber(element));
-        this.elements = column.type().isArray() && hasOptions
-                ? new TextValues(column.element(), options)
-                : null;
+        this.elements = column.type().isArray() && hasOptions ? new TextValues(column.element(), options) : null;
     }
 
     public void add(String text, VectorBuilder out) {

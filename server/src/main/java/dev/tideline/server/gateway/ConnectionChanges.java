@@ -24,7 +24,8 @@ record ConnectionChanges(WriteStatement write) {
                 yield "CREATE CONNECTION";
             }
             case ConnectionStatement.Define define -> {
-                step(new SourceChange.AlterConnection(changed(all.connection(define.name()), define)));
+                KafkaConnection old = all.connection(define.name());
+                step(new SourceChange.AlterConnection(changed(old, define), old));
                 yield "ALTER CONNECTION";
             }
             case ConnectionStatement.Drop(String name, boolean ifExists) -> {

@@ -53,7 +53,8 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TableProbe
             viewer.permissions().require(Privilege.SELECT, model);
             Table table = viewer.directory().definition(model);
             Details details = viewer.directory().details(model);
-            List<Column> declared = Optional.ofNullable(write.view().state().views().get(model.name()))
+            List<Column> declared = Optional.ofNullable(
+                            write.view().state().views().get(model.name()))
                     .map(view -> ViewColumns.declared(view, planner, request, write.view()))
                     .orElse(table.columns());
             int next = like.position() + columns.size() - rest.columns().size();
@@ -61,7 +62,8 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TableProbe
             copies.add(made -> copyConstraints(like, table, details, first, made, constraints, write));
             for (int ordinal : table.visibleOrdinals()) {
                 int copy = next++;
-                columns.add(copy, declared.get(ordinal).named(table.column(ordinal).name()));
+                columns.add(
+                        copy, declared.get(ordinal).named(table.column(ordinal).name()));
                 Details.ColumnDefault value = details.defaults().get(ordinal);
                 if (like.withDefaults() && value != null) {
                     copies.add(made -> write.step(new ObjectChange.SetDefault(made.id(), copy, Optional.of(value))));

@@ -3,10 +3,10 @@ package dev.tideline.server.gateway;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Column;
 import dev.tideline.server.session.Request;
-import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
+import dev.tideline.sql.bind.Namespace;
 import java.util.List;
 import java.util.Optional;
 

@@ -32,7 +32,7 @@ public final class JsonMembers {
     private final boolean[] isExact;
     private final boolean[] isTwice;
 
-    JsonMembers(List<Origin> origins) {
+    public JsonMembers(List<Origin> origins) {
         this.origins = origins;
         this.paths = origins.stream()
                 .map(origin -> origin.path().stream().map(Utf8Span::of).toList())
@@ -54,12 +54,21 @@ public final class JsonMembers {
         }
     }
 
-    /** Takes what has passed {@link #requireObject}. Returns whether it has a member for any field. */
-    boolean read(Utf8Span object) {
+    /** Whether it has a member for any field. Takes what has passed {@link #requireObject}. */
+    public boolean hasAny(Utf8Span object) {
+        for (JsonCursor cursor = new JsonCursor(JsonCursor.trimmed(object)); cursor.next(); ) {
+            if (!takersOf(cursor.key()).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Takes what has passed {@link #requireObject}. */
+    void read(Utf8Span object) {
         Arrays.fill(values, null);
         Arrays.fill(isExact, false);
         Arrays.fill(isTwice, false);
-        boolean hasAny = false;
         for (JsonCursor cursor = new JsonCursor(JsonCursor.trimmed(object)); cursor.next(); ) {
             List<Taker> takers = takersOf(cursor.key());
             for (int index = 0; index < takers.size(); index++) {
@@ -70,10 +79,8 @@ public final class JsonMembers {
                     isExact[field] = taker.isExact();
                     values[field] = cursor.value();
                 }
-                hasAny = true;
             }
         }
-        return hasAny;
     }
 
     /** Of the object that was read last. Null if it has none. */

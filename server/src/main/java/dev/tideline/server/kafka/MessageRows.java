@@ -47,8 +47,8 @@ public final class MessageRows {
     public Batch values(List<KafkaMessage> messages, int[] places, IntFunction<String> errors) {
         return rows(places, (place, index, out) -> {
             KafkaMessage message = messages.get(place);
-            if (index == 0 && readsJson && !members.read(requireNonNull(message.value()))) {
-                throw new SqlException(SqlState.BAD_COPY_FORMAT, "the message has a member for no column");
+            if (index == 0 && readsJson) {
+                members.read(requireNonNull(message.value()));
             }
             FieldReader field = fields.get(index);
             switch (field.origin().part()) {
@@ -121,9 +121,6 @@ public final class MessageRows {
     private SqlException placed(SqlException failure, FieldReader field) {
         String cause = (failure.getCause() instanceof SqlException bare ? bare : failure).getMessage();
         return new SqlException(
-                failure.state(),
-                failure.state() == SqlState.BAD_COPY_FORMAT
-                        ? "%s of %s".formatted(cause, table)
-                        : "column %s of %s: %s".formatted(field.column().name(), table, cause));
+                failure.state(), "column %s of %s: %s".formatted(field.column().name(), table, cause));
     }
 }

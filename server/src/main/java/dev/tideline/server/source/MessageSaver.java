@@ -44,6 +44,8 @@ final class MessageSaver {
     private final SourceDefinition definition;
     private final BooleanSupplier isStopped;
     private final boolean readsJson;
+    private final boolean readsKeyOrWhole;
+    private final JsonMembers members;
 
     MessageSaver(Catalog catalog, Database database, KafkaSource source, BooleanSupplier isStopped) {
         this.catalog = catalog;
@@ -51,16 +53,22 @@ final class MessageSaver {
         this.source = source;
         this.definition = source.definition();
         this.isStopped = isStopped;
-        this.readsJson = definition.targets().stream()
+        List<MessageTarget.Origin> origins = definition.targets().stream()
                 .flatMap(target -> target.fields().stream())
-                .anyMatch(field -> !field.origin().path().isEmpty());
+                .map(MessageTarget.Field::origin)
+                .toList();
+        this.readsJson = origins.stream().anyMatch(origin -> !origin.path().isEmpty());
+        this.readsKeyOrWhole = origins.stream()
+                .anyMatch(origin ->
+                        origin.part() == MessageTarget.Part.KEY || origin.part() == MessageTarget.Part.MESSAGE);
+        this.members = new JsonMembers(origins);
     }
 
     /** Saves as many of the first messages as it can in one commit. If the very first stops the source, it says why instead. */
-    Optional<SqlException> saveSome(PendingMessages pending) throws IOException {
+    Optional<SqlException> saveSome(PendingMessages pending, long maxBytes) throws IOException {
         List<KafkaMessage> all = pending.messages();
         NavigableMap<Integer, SqlException> bad = new TreeMap<>();
-        int count = screen(all, bad);
+        int count = screen(all.subList(0, RowSizes.fitting(all, maxBytes, definition, catalog.local())), bad);
         while (true) {
             if (definition.rejects().isEmpty() && !bad.isEmpty()) {
                 if (bad.firstKey() == 0) {
@@ -78,8 +86,18 @@ final class MessageSaver {
             } catch (BadMessages found) {
                 found.causes().forEach((index, cause) -> bad.put(good[index], cause));
             } catch (SqlException failure) {
+                if (failure.state() == SqlState.RESOURCE_LIMIT && count > 0) {
+                    if (count == 1) {
+                        return Optional.of(stopping(all.getFirst(), failure));
+                    }
+                    count /= 2;
+                    continue;
+                }
                 // Only the table's other rows show this one, as with a second key. So it is found by halves.
-                if (!MessageStatement.mayBeOfAMessage(failure) || good.length == 0) {
+                // A message's own values fit by now, so what overflows is the table's, such as its identity.
+                if (!MessageStatement.mayBeOfAMessage(failure)
+                        || failure.state() == SqlState.OVERFLOW
+                        || good.length == 0) {
                     throw failure;
                 } else if (good.length == 1) {
                     bad.put(good[0], failure);
@@ -105,6 +123,9 @@ final class MessageSaver {
                             "it is a tombstone, and the source has no ON TOMBSTONE DELETE or ON TOMBSTONE SKIP");
                 } else if (value != null && readsJson) {
                     JsonMembers.requireObject(value);
+                    if (!readsKeyOrWhole && !members.hasAny(value)) {
+                        throw new SqlException(SqlState.BAD_COPY_FORMAT, "it has a member for no column");
+                    }
                 }
             } catch (SqlException failure) {
                 Tentative.requireCausedByValues(failure);
@@ -191,11 +212,12 @@ final class MessageSaver {
     private SqlException stopping(KafkaMessage message, SqlException cause) {
         return new SqlException(
                 cause.state(),
-                ("The message at offset %d of partition %d is bad: %s. "
+                ("The message at offset %d of partition %d %s: %s. "
                                 + "To go on without it, use ALTER SOURCE %s SKIP PARTITION %d TO %d.")
                         .formatted(
                                 message.offset(),
                                 message.partition(),
+                                cause.state() == SqlState.RESOURCE_LIMIT ? "finds no room" : "is bad",
                                 textOf(cause).replaceFirst("\\.$", ""),
                                 QuotingFunctions.name(source.name()),
                                 message.partition(),

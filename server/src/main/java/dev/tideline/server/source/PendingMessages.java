@@ -18,7 +18,7 @@ final class PendingMessages {
 
     private static final long MOST_BYTES = 32 << 20;
 
-    /** All of a node's readers share this. Their rows take about as much again. */
+    /** All of a node's readers share this. The rows of one commit may take as much again. */
     private static final long BYTES_OF_NODE = Runtime.getRuntime().maxMemory() / 32;
 
     private final TopicOffsets first;
@@ -54,8 +54,11 @@ final class PendingMessages {
     }
 
     boolean isFull(int readersOnNode) {
-        return messages.size() >= MOST_MESSAGES
-                || bytes >= Math.min(MOST_BYTES, BYTES_OF_NODE / Math.max(1, readersOnNode));
+        return messages.size() >= MOST_MESSAGES || bytes >= maxBytes(readersOnNode);
+    }
+
+    static long maxBytes(int readersOnNode) {
+        return Math.min(MOST_BYTES, BYTES_OF_NODE / Math.max(1, readersOnNode));
     }
 
     /** What saving so many of the first messages does to the offsets. */

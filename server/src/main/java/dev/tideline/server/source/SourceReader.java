@@ -161,7 +161,7 @@ final class SourceReader {
     private void saveAll(PendingMessages pending, TopicClient topic) throws IOException {
         while (!pending.isEmpty() && !isStopped) {
             beatNanos = System.nanoTime();
-            Optional<SqlException> bad = saver.saveSome(pending);
+            Optional<SqlException> bad = saver.saveSome(pending, PendingMessages.maxBytes(readersOnNode.getAsInt()));
             conflicts = 0;
             if (bad.isPresent()) {
                 askLeaders(topic);

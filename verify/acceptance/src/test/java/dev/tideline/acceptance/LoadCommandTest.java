@@ -80,8 +80,10 @@ class LoadCommandTest extends SharedCluster {
                     .toArray(String[]::new));
             assertThat(load.exitCode()).as(load.errors()).isZero();
         }
-        assertThat(CLUSTER.query(
-                        0, "SELECT round(extract(epoch FROM clock - (at AT TIME ZONE 'UTC')) / 3600) FROM zoned ORDER BY n"))
+        assertThat(
+                        CLUSTER.query(
+                                0,
+                                "SELECT round(extract(epoch FROM clock - (at AT TIME ZONE 'UTC')) / 3600) FROM zoned ORDER BY n"))
                 .containsExactly("14", "9", "-5", "14");
     }
 

@@ -19,7 +19,14 @@ import org.xml.sax.SAXException;
  *
  * @param setting how busy the machine was meanwhile
  */
-record Outcome(TestClass test, Duration took, Path log, String setting, int passed, List<String> failed, List<String> skipped) {
+record Outcome(
+        TestClass test,
+        Duration took,
+        Path log,
+        String setting,
+        int passed,
+        List<String> failed,
+        List<String> skipped) {
     private static final List<String> ENGINES = List.of("junit-jupiter", "jqwik");
     private static final int REASON_HEAD_LENGTH = 500;
     private static final int REASON_TAIL_LENGTH = 1500;

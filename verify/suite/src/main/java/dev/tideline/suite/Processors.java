@@ -16,7 +16,8 @@ final class Processors {
     static List<Integer> allowed() throws IOException {
         return Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(line -> line.startsWith(FIELD))
-                .flatMap(line -> Arrays.stream(line.substring(FIELD.length()).strip().split(",")))
+                .flatMap(line ->
+                        Arrays.stream(line.substring(FIELD.length()).strip().split(",")))
                 .map(span -> span.split("-"))
                 .flatMap(ends -> IntStream.rangeClosed(
                                 Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))

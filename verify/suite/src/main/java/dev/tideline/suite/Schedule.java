@@ -34,8 +34,7 @@ final class Schedule {
     }
 
     <T> List<T> run(List<TestClass> queue, Runner<T> runner) throws InterruptedException, ExecutionException {
-        Future<List<T>> timed =
-                startTimed(queue.stream().filter(this::isTimed).toList(), runner);
+        Future<List<T>> timed = startTimed(queue.stream().filter(this::isTimed).toList(), runner);
         List<Future<T>> started = new ArrayList<>();
         for (TestClass test : queue) {
             if (!isTimed(test)) {
@@ -52,8 +51,8 @@ final class Schedule {
 
     private <T> Future<List<T>> startTimed(List<TestClass> tests, Runner<T> runner) throws InterruptedException {
         List<Weight> wanted = tests.stream().map(weights::of).toList();
-        int cores = Math.min(
-                wanted.stream().mapToInt(Weight::cores).sum(), Math.min(MAX_CORES_SET_ASIDE, machine.cores()));
+        int cores =
+                Math.min(wanted.stream().mapToInt(Weight::cores).sum(), Math.min(MAX_CORES_SET_ASIDE, machine.cores()));
         int gigabytes = Math.min(wanted.stream().mapToInt(Weight::gigabytes).sum(), MAX_GIGABYTES_SET_ASIDE);
         Queue<Integer> free = new ConcurrentLinkedQueue<>(processors.subList(0, cores));
         shared = processors.subList(cores, processors.size());

@@ -40,8 +40,11 @@ class JUnitLauncherTest {
                 @Test void fails() { throw new Error("first" + "-".repeat(9000) + "last", new Error("the cause")); }""");
         Outcome outcome = run(SAMPLE);
         String reason = "fails.*first.*last Caused by: .*the cause";
-        assertThat(Report.progress(outcome)).containsPattern("^FAILED.*\n +" + reason).hasSizeLessThan(2200);
-        assertThat(Report.summary(List.of(outcome))).containsPattern("The load .* Beside it ran.*\n\nFAILED .*" + reason);
+        assertThat(Report.progress(outcome))
+                .containsPattern("^FAILED.*\n +" + reason)
+                .hasSizeLessThan(2200);
+        assertThat(Report.summary(List.of(outcome)))
+                .containsPattern("The load .* Beside it ran.*\n\nFAILED .*" + reason);
     }
 
     @Test

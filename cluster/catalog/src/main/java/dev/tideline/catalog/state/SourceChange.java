@@ -8,7 +8,8 @@ public sealed interface SourceChange {
     record CreateConnection(KafkaConnection connection) implements SourceChange {}
 
     /** Takes only its brokers and its options. */
-    record AlterConnection(KafkaConnection connection) implements SourceChange {}
+    /** @param basis what its statement found, and took the other options from */
+    record AlterConnection(KafkaConnection connection, KafkaConnection basis) implements SourceChange {}
 
     record DropConnection(long connection) implements SourceChange {}
 

@@ -49,8 +49,11 @@ record SourceRules(CatalogDraft draft) {
                 yield all.with(
                         new KafkaConnection(newId, wanted.name(), wanted.brokers(), wanted.options(), List.of()));
             }
-            case SourceChange.AlterConnection(KafkaConnection wanted) -> {
+            case SourceChange.AlterConnection(KafkaConnection wanted, KafkaConnection basis) -> {
                 KafkaConnection old = administered(wanted.id());
+                if (!old.brokers().equals(basis.brokers()) || !old.options().equals(basis.options())) {
+                    throw new Refusal(SqlState.CONCURRENT_CHANGE, old + " has been altered");
+                }
                 yield all.with(
                         new KafkaConnection(old.id(), old.name(), wanted.brokers(), wanted.options(), old.grantees()));
             }

@@ -3,7 +3,6 @@ package dev.tideline.plan.jsonpath;
 import dev.tideline.columns.JsonbPath;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Utf8Span;
 import dev.tideline.plan.jsonpath.PathNode.Start;
 import dev.tideline.plan.jsonpath.PathNode.Test;
 import java.util.ArrayList;
@@ -42,7 +41,8 @@ final class PathParser {
     private int openSubscripts;
 
     private PathParser(String text) {
-        tokens = PathTokens.TOKEN.matcher(text)
+        tokens = PathTokens.TOKEN
+                .matcher(text)
                 .results()
                 .limit(MAX_TOKENS + 1)
                 .map(token -> token.group(1))

@@ -42,8 +42,8 @@ public final class PlaneFunctions {
     private static boolean hasInParts(Place outer, Place inner) {
         return outer.shape() instanceof MultiPolygon
                 && members(inner.shape())
-                        .anyMatch(member ->
-                                !member.isEmpty() && outer.locator().locate(member.getCoordinate()) != Location.EXTERIOR);
+                        .anyMatch(member -> !member.isEmpty()
+                                && outer.locator().locate(member.getCoordinate()) != Location.EXTERIOR);
     }
 
     /** The library takes a collection for the union of its members, but trusts a multipolygon's not to overlap. */
@@ -68,7 +68,9 @@ public final class PlaneFunctions {
             return where == Location.INTERIOR || (boundaryCounts && where == Location.BOUNDARY);
         }
         return RelateNG.relate(
-                asUnion(outer.shape()), asUnion(inner.shape()), boundaryCounts ? RelatePredicate.covers() : RelatePredicate.contains());
+                asUnion(outer.shape()),
+                asUnion(inner.shape()),
+                boundaryCounts ? RelatePredicate.covers() : RelatePredicate.contains());
     }
 
     /** Null if either is empty. */

@@ -3,13 +3,13 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.SqlException;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expressions;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.ColumnName;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.tree.TreeCopy;
 import dev.tideline.sql.typing.TypedExpression;
-import dev.tideline.plan.Expressions;
-import dev.tideline.sql.tree.SyntaxNode;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -50,12 +50,14 @@ final class KeySpellings {
 
     /** Whether a built-in function in the text drops a column, as {@code pg_typeof} does. Texts that differ in that column then have one value. */
     static boolean ignoresAColumn(ExpressionNode text, Expression value, Scope scope) {
-        if (Syntax.hasSubquery(text) || WholeRows.mayOccurIn(text) || spelling(text, scope).isPresent()) {
+        if (Syntax.hasSubquery(text)
+                || WholeRows.mayOccurIn(text)
+                || spelling(text, scope).isPresent()) {
             return false;
         }
         BitSet ignored = new BitSet();
         for (SyntaxNode name : Syntax.find(text, ColumnName.class::isInstance)) {
-            if (WholeRows.column(scope, ((ColumnName) name).path()) instanceof TypedExpression.Typed(Expression read)) {
+            if (WholeRows.column(scope, (ColumnName) name) instanceof TypedExpression.Typed(Expression read)) {
                 Expressions.addColumnsUsed(read, ignored);
             }
         }

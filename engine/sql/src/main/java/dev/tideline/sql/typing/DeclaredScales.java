@@ -163,8 +163,7 @@ public final class DeclaredScales {
         List<Scale> leading = switch (plan) {
             case Plan.Scan scan ->
                 scan.columns().stream()
-                        .map(column ->
-                                column.refusesRounding() ? Scale.OPEN : Scale.declared(column.longest()))
+                        .map(column -> column.refusesRounding() ? Scale.OPEN : Scale.declared(column.longest()))
                         .toList();
             case Plan.Project project ->
                 project.expressions().stream()

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
@@ -258,6 +260,38 @@ class KafkaSourceTest {
                 assertFails("40001", () -> statement.execute(block.getLast() + "; COMMIT"));
             }
         }
+    }
+
+    @Test
+    void aBlockDoesNotPutAConnectionsOldOptionsBack() throws Exception {
+        rig.run("CREATE CONNECTION raced TO KAFKA '%s'".formatted(rig.brokers.addresses()));
+        try (Connection other = rig.cluster.connect(0);
+                Statement statement = other.createStatement()) {
+            statement.execute("BEGIN; ALTER CONNECTION raced OPTIONS (advertised '127.0.0.1:1')");
+            rig.run("ALTER CONNECTION raced OPTIONS (topics 'freight.*')");
+            assertFails("40001", () -> statement.execute("COMMIT"));
+        }
+        assertThat(rig.rows("SELECT topics FROM system.kafka_connections WHERE connection_name = 'raced'"))
+                .containsExactly("freight.*");
+    }
+
+    @Test
+    void aBacklogOfShortMessagesFillsAWideTable() throws Exception {
+        rig.brokers.createTopic("wide", 1);
+        rig.send(
+                "wide",
+                IntStream.range(0, 70_000).mapToObj("{'c0': %d}"::formatted).toArray(String[]::new));
+        rig.run(
+                IntStream.range(0, 1500)
+                        .mapToObj("c%d FLOAT8"::formatted)
+                        .collect(Collectors.joining(
+                                ", ", "CREATE TABLE wide (", ") PARTITION BY HASH (c0) PARTITIONS 1")),
+                "CREATE SOURCE wide FROM CONNECTION kafka TOPIC 'wide' INTO wide");
+        for (int saved = 10_000; saved <= 70_000; saved += 10_000) {
+            rig.await("SELECT count(*) >= %d FROM wide".formatted(saved), "t");
+        }
+        assertThat(rig.rows("SELECT count(*), count(DISTINCT c0) FROM wide")).containsExactly("70000|70000");
+        rig.run("DROP TABLE wide CASCADE");
     }
 
     @Test

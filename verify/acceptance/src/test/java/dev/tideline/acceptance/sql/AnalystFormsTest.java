@@ -123,8 +123,8 @@ class AnalystFormsTest {
         String document = "'" + json(3) + "'::jsonb";
         String path =
                 "'" + oneOf("", "", "lax ", "strict ") + (random.nextInt(4) == 0 ? test("$", 2) : path("$", 2)) + "'";
-        String call =
-                "(%s, %s, '{\"v\": %s}'%s)".formatted(document, path, json(random.nextInt(2)), oneOf("", ", true", ", silent => true"));
+        String call = "(%s, %s, '{\"v\": %s}'%s)"
+                .formatted(document, path, json(random.nextInt(2)), oneOf("", ", true", ", silent => true"));
         return "SELECT "
                 + oneOf(
                         "jsonb_path_query" + call,
@@ -134,7 +134,9 @@ class AnalystFormsTest {
                         "jsonb_path_query_first" + call,
                         "jsonb_path_exists" + call,
                         "jsonb_path_match" + call,
-                        document + oneOf(" @? ", " @@ ") + path.replace("with $v", "with \"\"").replace("$v", "1"));
+                        document
+                                + oneOf(" @? ", " @@ ")
+                                + path.replace("with $v", "with \"\"").replace("$v", "1"));
     }
 
     private String path(String start, int depth) {

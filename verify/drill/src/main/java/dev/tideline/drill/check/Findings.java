@@ -74,7 +74,10 @@ public record Findings(ClientHistory history, List<Violation> violations) {
             text.append("%-12s %-16s %s%n".formatted(outcome, promise, promise.text()));
             found.stream().limit(EXAMPLES).forEach(violation -> text.append("    " + violation.evidence() + "\n"));
         }
-        return broken.append(rest).append(violations.size()).append(" violations").toString();
+        return broken.append(rest)
+                .append(violations.size())
+                .append(" violations")
+                .toString();
     }
 
     private String counts() {
