@@ -128,6 +128,21 @@ class DefinitionRacesTest {
     }
 
     @Test
+    void blocksThatOnlyAppendLockNothingAtTheirCommits() throws SQLException {
+        cluster.execute(0, "CREATE TABLE appended (id serial, note text)");
+        try (Connection first = cluster.connect(0);
+                Connection second = cluster.connect(0)) {
+            for (Connection block : List.of(first, second)) {
+                run(block, "SET lock_timeout = '20s'", "BEGIN", "LOCK appended IN ROW EXCLUSIVE MODE");
+                run(block, "INSERT INTO appended (note) VALUES ('a') RETURNING id");
+            }
+            run(first, "COMMIT");
+            run(second, "COMMIT");
+        }
+        assertThat(cluster.query(0, "SELECT count(DISTINCT id) FROM appended")).containsExactly("2");
+    }
+
+    @Test
     void aConversionIsNoUpdate() throws SQLException {
         cluster.execute(
                 0,
@@ -162,6 +177,12 @@ class DefinitionRacesTest {
         assertFails("42501", () -> cluster.execute(0, "SET ROLE ada", "TRUNCATE shared CASCADE"));
         cluster.execute(0, "SET ROLE ada", "TRUNCATE shared");
         assertThat(cluster.query(0, "TABLE guarded")).containsExactly("1");
+    }
+
+    @Test
+    void noViewRestsOnAKeyThatCouldBeDropped() throws SQLException {
+        cluster.execute(0, "CREATE TABLE named (id int PRIMARY KEY, name text)", "SELECT name FROM named GROUP BY id");
+        assertFails("0A000", () -> cluster.execute(0, "CREATE VIEW names AS SELECT name FROM named GROUP BY id"));
     }
 
     @Test
