@@ -1,5 +1,7 @@
 # An ALTER expects the whole definition
 
+Status: current
+
 In short: A transaction that alters a table carries a digest of all of it, less a short list of what does not count.
 
 2027-01-10.

@@ -754,6 +754,8 @@ public enum Function {
     JSON_RECORDS(plain(in -> JsonFunctions.objects(in.bytes(0)))),
     /** Its argument, which must be an array that holds no arrays. */
     JSON_FLAT_ARRAY(plain(in -> JsonFunctions.flatArray(in.bytes(0)))),
+    /** A JSONB in which a member that is named so in any case can be found by exactly that name. */
+    JSON_AS_SPELLED(plain(in -> JsonFunctions.asSpelled(in.bytes(0), in.bytes(1)))),
     /** These finish the aggregates. They take an array of JSON, and what goes between its elements. */
     JSON_LIST(plain(JsonBuilding::list)),
     JSON_MERGE(plain(JsonBuilding::merge));

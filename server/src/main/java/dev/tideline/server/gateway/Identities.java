@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.IdentityColumn;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -122,6 +123,13 @@ final class Identities {
             }
             long[] drawn =
                     isCommitted ? cache.draw(table.id(), identity, open.length) : drawOwn(table, identity, open.length);
+            Column column = table.column(identity.column());
+            if (column.type().firstUnsound(new LongVector(drawn, null, drawn.length), drawn.length) < drawn.length) {
+                throw new SqlException(
+                        SqlState.OVERFLOW,
+                        "The identity column \"%s\" has run out of values of type %s. Widen it, or restart it."
+                                .formatted(column.name(), column.type()));
+            }
             long[] values = Arrays.copyOf(((LongVector) given).values(), rows.size());
             for (int index = 0; index < open.length; index++) {
                 values[open[index]] = drawn[index];

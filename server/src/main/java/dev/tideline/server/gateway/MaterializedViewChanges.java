@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /** Runs CREATE and REFRESH MATERIALIZED VIEW. A refresh fills a new table, so two at once cannot mix their rows. */
 record MaterializedViewChanges(Planner planner, ViewChanges views, TableChanges tables, RowWrites rows) {
@@ -101,8 +102,13 @@ record MaterializedViewChanges(Planner planner, ViewChanges views, TableChanges 
         String table = new RelationName(
                         RelationName.MATERIALIZED, RelationName.of(view.name()).name() + suffix)
                 .key();
-        List<Column> columns = plan.columns().stream().map(Column::orNull).toList();
-        columns.forEach(Column::requireStorable);
+        List<Column> declared = ViewColumns.declared(view, planner, request, snapshot);
+        List<Column> columns = IntStream.range(0, declared.size())
+                .mapToObj(index -> declared.get(index).longest() == 0
+                                || declared.get(index).refusesRounding()
+                        ? plan.columns().get(index).orNull()
+                        : declared.get(index))
+                .toList();
         write.step(tables.definition(table, columns, List.of(), 0));
         write.step(new ObjectChange.SetViewRows(view.id(), table));
         return rows.addResult(snapshot.state().table(table).orElseThrow(), request, plan, write);

@@ -9,6 +9,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.VectorBuilder;
+import dev.tideline.columns.table.MessageTarget.Origin;
 import dev.tideline.columns.table.MessageTarget.Part;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -27,6 +28,10 @@ public final class MessageRows {
     private final String topic;
     private final List<FieldReader> fields;
     private final JsonMembers members;
+
+    /** A key may have at its top what the value has deeper down. */
+    private final JsonMembers flatMembers;
+
     private final boolean readsJson;
 
     public MessageRows(String table, String topic, List<FieldReader> fields) {
@@ -34,6 +39,10 @@ public final class MessageRows {
         this.topic = topic;
         this.fields = fields;
         this.members = new JsonMembers(fields.stream().map(FieldReader::origin).toList());
+        this.flatMembers = new JsonMembers(fields.stream()
+                .map(field -> field.origin().path())
+                .map(path -> new Origin(Part.PATH, path.isEmpty() ? path : List.of(path.getLast()), 0))
+                .toList());
         this.readsJson =
                 fields.stream().anyMatch(field -> !field.origin().path().isEmpty());
     }
@@ -86,6 +95,10 @@ public final class MessageRows {
             JsonMembers.requireObject(key);
             members.read(key);
             Utf8Span member = members.valueOf(index);
+            if (member == null) {
+                flatMembers.read(key);
+                member = flatMembers.valueOf(index);
+            }
             if (member == null) {
                 throw new SqlException(SqlState.NOT_NULL_VIOLATION, "the message's key has no such member");
             }

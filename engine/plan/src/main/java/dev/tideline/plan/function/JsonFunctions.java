@@ -85,6 +85,23 @@ public final class JsonFunctions {
         return json;
     }
 
+    public static Utf8Span asSpelled(Utf8Span json, Utf8Span name) {
+        if (JsonKind.of(json) != JsonKind.OBJECT || JsonCursor.member(json, name, false) != null) {
+            return json;
+        }
+        String wanted = name.toString();
+        for (JsonCursor cursor = new JsonCursor(json); cursor.next(); ) {
+            if (cursor.key().toString().equalsIgnoreCase(wanted)) {
+                return JsonStrings.quote(name, new ByteBuilder().add("{"))
+                        .add(": ")
+                        .add(cursor.value())
+                        .add("}")
+                        .span();
+            }
+        }
+        return json;
+    }
+
     /** What a container holds, as an array. */
     public static Utf8Span values(JsonKind kind, Utf8Span json, UnaryOperator<@Nullable Utf8Span> change) {
         ByteBuilder out = new ByteBuilder();

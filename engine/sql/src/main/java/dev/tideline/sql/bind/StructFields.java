@@ -5,6 +5,8 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
 import dev.tideline.sql.syntax.TypeName;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.TypedExpression;
@@ -25,7 +27,13 @@ final class StructFields {
         List<Integer> digits =
                 element.kind() == Type.Kind.DECIMAL ? List.of(element.precision(), element.scale()) : List.of();
         TypeName written = new TypeName(TypeName.of(type).name(), digits, type.isArray());
-        TypedExpression member = JsonRecords.member(library, struct, field.name(), written);
+        boolean hasNamesake = struct.value().type().fields().stream()
+                .anyMatch(other -> !other.equals(field) && other.name().equalsIgnoreCase(field.name()));
+        TypedExpression spelled = hasNamesake
+                ? struct
+                : struct.map(json -> new Call(
+                        Function.JSON_AS_SPELLED, List.of(json, new Literal(field.name(), Type.TEXT)), Type.JSONB));
+        TypedExpression member = JsonRecords.member(library, spelled, field.name(), written);
         return (member.value() instanceof Call call && !type.fields().isEmpty())
                 ? TypedExpression.of(new Call(call.function(), call.arguments(), type))
                 : member;

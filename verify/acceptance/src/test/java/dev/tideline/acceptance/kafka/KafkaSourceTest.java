@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.broker.TopicWriter;
 import java.io.IOException;
@@ -292,6 +293,33 @@ class KafkaSourceTest {
         }
         assertThat(rig.rows("SELECT count(*), count(DISTINCT c0) FROM wide")).containsExactly("70000|70000");
         rig.run("DROP TABLE wide CASCADE");
+    }
+
+    @Test
+    void aKeyMayHaveAtItsTopWhatTheValueNests() throws Exception {
+        rig.brokers.createTopic("nested", 1);
+        rig.send("nested", "{'id': 1}=>{'after': {'id': 1}}", "{'id': 2}=>{'after': {'id': 2}}", "{'id': 1}=>");
+        rig.run("""
+                CREATE TABLE nested (parcel INT PRIMARY KEY);
+                CREATE SOURCE nested FROM CONNECTION kafka TOPIC 'nested' INTO nested (parcel FROM 'after' -> 'id')
+                    ON TOMBSTONE DELETE REJECTS INTO nested_rejects""");
+        rig.awaitMessages("nested", 3);
+        assertThat(rig.rows("TABLE nested")).containsExactly("2");
+    }
+
+    /** The three are there before the source, so its first fetch has them all. */
+    @Test
+    @KnownIssue(name = "second-key-rejects-by-where-a-batch-ends", failsWith = "rejected offsets")
+    void aSecondKeyRejectsWhereverABatchEnds() throws Exception {
+        rig.brokers.createTopic("docks", 1);
+        rig.send("docks", "{'id': 1, 'dock': 'A'}", "{'id': 2, 'dock': 'A'}", "{'id': 1, 'dock': 'B'}");
+        rig.run("""
+                CREATE TABLE docks (id INT PRIMARY KEY, dock TEXT UNIQUE);
+                CREATE SOURCE docks FROM CONNECTION kafka TOPIC 'docks' INTO docks REJECTS INTO dock_rejects""");
+        rig.awaitMessages("docks", 3);
+        assertThat(rig.rows("SELECT message_offset FROM dock_rejects"))
+                .as("rejected offsets")
+                .containsExactly("1");
     }
 
     @Test

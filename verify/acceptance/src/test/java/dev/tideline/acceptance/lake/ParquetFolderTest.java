@@ -326,6 +326,11 @@ class ParquetFolderTest {
         run("ALTER TABLE loaded_parcels ALTER detail TYPE STRUCT(kg text)");
         assertThat(cluster.query(0, "SELECT (detail).kg || '!' FROM loaded_parcels WHERE id = 1"))
                 .containsExactly("0.25!");
+        run("CREATE TABLE cased (detail STRUCT(weightKg INT, route STRUCT(toCity TEXT), a INT, \"A\" INT))", """
+                INSERT INTO cased VALUES ('{"weightKg": 5, "Route": {"toCity": "Leeds"}, "A": 1}'), ('{"WEIGHTKG": 1, "weightkg": 2}'), ('[]')""");
+        assertThat(cluster.query(
+                        0, "SELECT (detail).weightKg, (detail).route.toCity, (detail).a FROM cased ORDER BY 1"))
+                .containsExactly("2|NULL|NULL", "5|Leeds|NULL", "NULL|NULL|NULL");
     }
 
     @Test
