@@ -12,6 +12,6 @@ In short: They are kept as text, in which a quoted constant takes its type from 
 
 **Fix.** `KeptMeanings` binds each check under both types, and casts the constants whose types differ. Casting all would break those that must stay bare, as in `TIMESTAMP '...'`.
 
-**Cost.** As in PostgreSQL, a text's default must be dropped before the column becomes a number.
+**Cost.** As in PostgreSQL, a check that compares the column with a constant of its old type may have to be dropped first. We first refused a text's default for a number too, as PostgreSQL does, but that had always worked, and rightly.
 
 **Test.** `alter.sql`, beside PostgreSQL.

@@ -161,11 +161,35 @@ INSERT INTO halfway (kg) VALUES (-1)
 SELECT * FROM halfway
 SELECT conname, convalidated FROM pg_constraint WHERE conrelid = 'halfway'::regclass
 -- A quoted constant keeps the type that it had.
-CREATE TABLE reread (id int, yes boolean DEFAULT 'yes', took interval DEFAULT '90', part real DEFAULT '0.1', seen timestamptz DEFAULT '2027-01-01 10:00+05' CHECK (seen < '2027-01-01 12:00+05' AND seen > timestamp '2000-01-01'), n text DEFAULT '007', v varchar(5) CHECK (v < '2'))
+CREATE TABLE reread (id int, yes boolean DEFAULT 'yes', took interval DEFAULT '90', part real DEFAULT '0.1', seen timestamptz DEFAULT '2027-01-01 10:00+05' CHECK (seen < '2027-01-01 12:00+05' AND seen > timestamp '2000-01-01'), n interval DEFAULT '7', v varchar(5) CHECK (v < '2'))
 INSERT INTO reread (id, v) VALUES (1, '10')
 ALTER TABLE reread ALTER yes TYPE text, ALTER took TYPE text, ALTER part TYPE double precision, ALTER seen TYPE timestamp, ALTER v TYPE int USING v::int
-ALTER TABLE reread ALTER n TYPE int USING n::int
+ALTER TABLE reread ALTER n TYPE int USING extract(epoch FROM n)
 INSERT INTO reread (id, v) VALUES (2, 100)
 INSERT INTO reread (id, seen) VALUES (3, '2027-01-01 11:00')
 SELECT * FROM reread
 DROP TABLE passes, lonely, halfway, reread
+CREATE TABLE spelled (id serial, "Odd ""d""" date CHECK ("Odd ""d""" BETWEEN '2027-01-01 10:00'AND'2027-02-01 10:00' OR spelled."Odd ""d""" IN ('2020-01-01 05:00', '2021-01-01')), n int CHECK (n / '2' < 3 AND date_trunc('day', timestamp '2020-01-01 10:00') > '2019-01-01' AND n::text <> '9'), c char(3) DEFAULT 'ab ' CHECK (c <> 'x  '), list int[] DEFAULT '{ 1,2}', f real CHECK (f <> '0.1'))
+INSERT INTO spelled ("Odd ""d""", n) VALUES ('2027-01-01', 5), ('2020-01-01', 1)
+ALTER TABLE spelled ALTER "Odd ""d""" TYPE timestamp, ALTER n TYPE numeric(9,2), ALTER c TYPE text, ALTER list TYPE text, ALTER f TYPE float8, ALTER id TYPE bigint USING id + 10
+INSERT INTO spelled ("Odd ""d""") VALUES ('2027-02-01 09:00')
+INSERT INTO spelled ("Odd ""d""", f) VALUES ('2027-01-01 09:00', 0.1)
+INSERT INTO spelled (f) VALUES (0.1::real)
+INSERT INTO spelled (c) VALUES ('x')
+SELECT "Odd ""d""", n, c || '.', list, f FROM spelled
+BEGIN
+CREATE TEMP TABLE staged (a int PRIMARY KEY, b text UNIQUE, c int)
+INSERT INTO staged VALUES (1, '1', 1), (2, '2', 2)
+SAVEPOINT before
+ALTER TABLE staged ALTER b TYPE int USING 1
+ROLLBACK TO before
+ALTER TABLE staged ALTER b TYPE int USING b::int + c, DROP c, ADD c text DEFAULT 'c'
+INSERT INTO staged VALUES (3, 4) ON CONFLICT (b) DO UPDATE SET c = 'again'
+ALTER TABLE staged ALTER c TYPE varchar(5)
+CREATE TEMP TABLE staged_line (a int REFERENCES staged)
+INSERT INTO staged_line VALUES (1)
+COMMIT
+SELECT * FROM staged
+TRUNCATE staged CASCADE
+SELECT * FROM staged_line
+DROP TABLE spelled, staged, staged_line

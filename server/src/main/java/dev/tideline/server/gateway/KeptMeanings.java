@@ -4,6 +4,7 @@ import dev.tideline.catalog.state.Constraint;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.columns.PostgresType;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.sql.parse.ExpressionGrammar;
@@ -20,11 +21,15 @@ import java.util.TreeMap;
  * they are spelled with the types that they had, as PostgreSQL keeps them.
  */
 record KeptMeanings(ColumnChanges columns, Table before, Table after) {
-    static Details.ColumnDefault of(Details.ColumnDefault saved, Type old, Type to) {
-        return readAlike(old, to)
-                        || !(ExpressionGrammar.expression(new Tokens(saved.text()))
-                                instanceof ExpressionNode.StringLiteral)
-                ? saved
+    /** @param zone the one in which the rows are converted */
+    static Details.ColumnDefault of(Details.ColumnDefault saved, Type old, Type to, Zone zone) {
+        if (readAlike(old, to)
+                || !(ExpressionGrammar.expression(new Tokens(saved.text())) instanceof ExpressionNode.StringLiteral)) {
+            return saved;
+        }
+        // To read a text again is to cast it. PostgreSQL would have its user drop the default first.
+        return old.equals(Type.TEXT) || old.kind() == Type.Kind.ENUM
+                ? new Details.ColumnDefault(saved.text(), saved.dialect(), zone.saved(), saved.constants())
                 : new Details.ColumnDefault(
                         saved.text() + castTo(old), saved.dialect(), saved.timeZone(), saved.constants());
     }

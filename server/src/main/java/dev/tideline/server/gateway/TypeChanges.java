@@ -153,8 +153,11 @@ final class TypeChanges {
     }
 
     private void keepDefault(Details.ColumnDefault saved, Change change, int ordinal) {
-        Details.ColumnDefault typed =
-                KeptMeanings.of(saved, change.old().type(), change.to().type());
+        Details.ColumnDefault typed = KeptMeanings.of(
+                saved,
+                change.old().type(),
+                change.to().type(),
+                write.caller().settings().timeZone());
         if (change.successor().isPresent()) {
             columns.requireFits(typed, change.to());
         }

@@ -143,6 +143,19 @@ class DefinitionRacesTest {
     }
 
     @Test
+    void aTextsDefaultIsCastAsItsRowsAre() throws SQLException {
+        cluster.execute(
+                0,
+                "SET TIME ZONE 'UTC'",
+                "CREATE TABLE texts (n text DEFAULT '007', seen text DEFAULT '2027-01-01 10:00'); INSERT INTO texts DEFAULT VALUES",
+                "SET TIME ZONE 'Asia/Tokyo'",
+                "ALTER TABLE texts ALTER n TYPE int USING n::int, ALTER seen TYPE timestamptz USING seen::timestamptz",
+                "INSERT INTO texts DEFAULT VALUES");
+        assertThat(cluster.query(0, "SELECT count(*) FROM texts GROUP BY n, seen"))
+                .containsExactly("2");
+    }
+
+    @Test
     void aConversionIsNoUpdate() throws SQLException {
         cluster.execute(
                 0,
