@@ -34,12 +34,13 @@ record KeyedSnapshots(Snapshots snapshots, KeyFinder finder, TableProbes probes)
         @Override
         public Optional<KeyedSnapshot> table(long id) {
             view.changes().stage(table -> table.id() == id);
-            return view.state().table(id).map(content -> new OneTable(this, content));
+            CatalogState state = view.state();
+            return state.table(id).map(content -> new OneTable(this, state, content));
         }
 
         @Override
         public Optional<KeyedSnapshot> committedTable(long id) {
-            return committed().table(id).map(content -> new OneTable(this, content));
+            return committed().table(id).map(content -> new OneTable(this, committed(), content));
         }
 
         @Override
@@ -48,7 +49,12 @@ record KeyedSnapshots(Snapshots snapshots, KeyFinder finder, TableProbes probes)
         }
     }
 
-    private record OneTable(Taken all, TableSnapshot content) implements KeyedSnapshot {
+    private record OneTable(Taken all, CatalogState state, TableSnapshot content) implements KeyedSnapshot {
+        @Override
+        public boolean lists(long segment) {
+            return state.lists(table().id(), segment);
+        }
+
         @Override
         public Optional<TableSnapshot> committed() {
             return all.committed().table(table().id());

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +115,11 @@ public final class KeyResolution {
         }
     }
 
+    /** Whether all the rows that it has found are still in those segments. */
+    boolean hasRowsOnlyIn(LongPredicate isListed) {
+        return stored.keySet().stream().mapToLong(Place::segment).distinct().allMatch(isListed);
+    }
+
     List<List<Object>> addedRows() {
         return added.stream()
                 .filter(row -> !row.isReplaced)
@@ -157,7 +163,7 @@ public final class KeyResolution {
             List<Object> values = old == null ? rows.get(index) : updates ? updated.get(index) : null;
             if (values != null) {
                 if (old != null) {
-                    old.isReplaced = true;
+                    replace(old);
                 }
                 add(new Row(values, null, statement));
                 written.add(values);
@@ -215,6 +221,18 @@ public final class KeyResolution {
             }
         }
         return null;
+    }
+
+    /** All its keys are free from now on. A lookup would take it for another row, once it has moved. */
+    private void replace(Row row) {
+        row.isReplaced = true;
+        for (int key = 0; key < keys.size(); key++) {
+            Object value = KeyValues.of(keys.get(key).columns(), row.values);
+            Row other = known.get(key).get(value);
+            if (value != null && (other == null || other.place != null)) {
+                known.get(key).put(value, row);
+            }
+        }
     }
 
     private void add(Row row) {

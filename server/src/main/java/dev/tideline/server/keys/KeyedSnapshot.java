@@ -34,6 +34,8 @@ public interface KeyedSnapshot extends KeyResolution.Finder {
 
     TableSnapshot content();
 
+    boolean lists(long segment);
+
     default Table table() {
         return content().table();
     }

@@ -452,7 +452,10 @@ public final class KeyedWrites implements AutoCloseable {
         KeyResolution resolution = rows.resolveAll(content);
         if (caller.settings().repeatableRead() && rows.hasUpserts()) {
             try (KeyedSnapshot.Whole latest = snapshots.take(true, caller)) {
-                LaterRows.of(table, snapshot, latest).ifPresent(later -> rows.requireSameCountsIn(later.with(content)));
+                // If its own first try has been saved meanwhile, the commit says so.
+                LaterRows.of(table, snapshot, latest)
+                        .filter(_ -> !isRepeat(table, latest))
+                        .ifPresent(later -> rows.requireSameCountsIn(later.with(content)));
             }
         }
         List<DeletedRows> replaced = resolution.replacedRows();

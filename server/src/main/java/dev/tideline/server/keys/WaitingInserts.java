@@ -206,7 +206,8 @@ public final class WaitingInserts {
 
     /** What all of them do to this very snapshot. */
     KeyResolution resolveAll(KeyedSnapshot snapshot) {
-        if (restsOn(snapshot)) {
+        // The transaction's own large deletes have segments copied, whenever their masks grow too large.
+        if (restsOn(snapshot) && soFar instanceof KeyResolution known && known.hasRowsOnlyIn(snapshot::lists)) {
             resolveLatest(snapshot);
         } else {
             resolveAnew(snapshot);
@@ -240,7 +241,7 @@ public final class WaitingInserts {
         return entry.isTold && entry.result.count() == 0;
     }
 
-    /** The transaction itself does not change the table while rows wait: {@link KeyedWrites} sees to that. */
+    /** The transaction itself adds and deletes no rows of the table while some wait: {@link KeyedWrites} sees to that. */
     @SuppressWarnings("ReferenceEquality")
     private boolean restsOn(KeyedSnapshot snapshot) {
         return snapshot.committed().filter(content -> content == basis.get()).isPresent();

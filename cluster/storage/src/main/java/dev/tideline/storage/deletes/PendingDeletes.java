@@ -116,6 +116,14 @@ public final class PendingDeletes implements AutoCloseable {
         List<Long> ids = rows.stream().map(DeletedRows::segment).toList();
         Map<Long, Segment> listed = committed.segments(table.id(), ids);
         Map<Long, Segment> appended = listed.size() == ids.size() ? Map.of() : appendedSegments();
+        for (long id : ids) {
+            if (!byCopy.containsKey(id)
+                    && (!(listed.containsKey(id) || appended.containsKey(id))
+                            || (bySegment.get(id) instanceof SegmentDeletes own && own.isPurged()))) {
+                // In the copy, those positions are other rows'.
+                throw conflict.apply("rows of \"" + table.name() + "\" have moved since they were found");
+            }
+        }
         int step = steps.size();
         steps.add(new Delete(table.id(), rows));
         markListed(committed);

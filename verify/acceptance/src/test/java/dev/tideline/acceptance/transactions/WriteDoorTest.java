@@ -321,6 +321,18 @@ class WriteDoorTest {
         assertThat(one.query("SELECT sum(v) FROM stock; COMMIT")).isEqualTo("(11), SELECT 1, COMMIT, I");
     }
 
+    @Test
+    void aRepeatThatItsFirstTryOvertakesIsNoDuplicate() throws IOException {
+        ok(one, "CREATE TABLE overtaken (id int PRIMARY KEY, v int)");
+        for (WireSession session : List.of(one, other)) {
+            ok(session, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL tideline.load_id = 'overtaken'");
+            ok(session, "INSERT INTO overtaken VALUES (1, 1)");
+            ok(session, "INSERT INTO overtaken VALUES (2, 2) ON CONFLICT (id) DO UPDATE SET v = excluded.v");
+        }
+        ok(one, "COMMIT");
+        ok(other, "COMMIT");
+    }
+
     private interface Client {
         void run(int number, WireSession session) throws IOException;
     }
