@@ -19,6 +19,7 @@ final class CatalogDependencies {
 
     private static final String CLASS = "pg_class";
     private static final String PROCEDURE = "pg_proc";
+    private static final String CONSTRAINT = "pg_constraint";
     private static final String RULE = "pg_rewrite";
 
     private record Dependency(String catalog, long object, String onCatalog, long onObject, int onColumn, String kind) {
@@ -85,6 +86,9 @@ final class CatalogDependencies {
         CatalogTables.listDefaults(objects)
                 .forEach(value -> namedBy(value.column(), objects)
                         .forEach(named -> all.add(new Dependency("pg_attrdef", value.oid(), CLASS, named.oid(), "n"))));
+        if (viewer.isDumping()) {
+            all.addAll(afterRows(viewer));
+        }
         return CatalogRows.of(all.stream())
                 .with("classid", entry -> PostgresCatalog.oidOf(entry.catalog()))
                 .with("objid", Dependency::object)
@@ -92,6 +96,32 @@ final class CatalogDependencies {
                 .with("refobjid", Dependency::onObject)
                 .with("refobjsubid", Dependency::onColumn)
                 .with("deptype", Dependency::kind);
+    }
+
+    /** A parallel restore adds a constraint or a policy once its table has its rows. Before that, it would fail their COPY. */
+    private static List<Dependency> afterRows(Viewer viewer) {
+        List<Dependency> all = new ArrayList<>();
+        List<CatalogConstraints.Listed> constraints =
+                new CatalogConstraints(viewer).all().toList();
+        Map<Long, Long> keysByIndex = constraints.stream()
+                .filter(key -> key.reference().isEmpty() && key.index() != 0)
+                .collect(Collectors.toMap(CatalogConstraints.Listed::index, CatalogConstraints.Listed::oid));
+        for (CatalogConstraints.Listed each : constraints) {
+            all.add(new Dependency(CONSTRAINT, each.oid(), CLASS, each.table().oid(), "a"));
+            each.reference().ifPresent(target -> {
+                all.add(new Dependency(
+                        CONSTRAINT, each.oid(), CLASS, target.table().oid(), "n"));
+                Long key = keysByIndex.get(each.index());
+                if (key != null) {
+                    all.add(new Dependency(CONSTRAINT, each.oid(), CONSTRAINT, key, "n"));
+                } else if (each.index() != 0) {
+                    all.add(new Dependency(CONSTRAINT, each.oid(), CLASS, each.index(), "n"));
+                }
+            });
+        }
+        ListedPolicies.all(viewer)
+                .forEach(policy -> all.add(new Dependency("pg_policy", policy.oid(), CLASS, policy.table(), "a")));
+        return all;
     }
 
     /** An object's on those of these names that are in one catalog. */

@@ -4,11 +4,12 @@ import dev.tideline.catalog.state.Policy;
 import dev.tideline.catalog.state.StoredView;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of pg_policy. A condition is shown so that it means for its reader, now, what it means. pg_dump relies on that. */
 final class ListedPolicies {
-    private record Listed(
+    record Listed(
             long oid,
             long table,
             Policy policy,
@@ -18,24 +19,28 @@ final class ListedPolicies {
 
     private ListedPolicies() {}
 
-    static CatalogRows<?> rows(Viewer viewer) {
+    static Stream<Listed> all(Viewer viewer) {
         Oids oids = new Oids();
         VisibleRoles roles = viewer.objects().roles();
-        return CatalogRows.of(viewer.objects()
-                        .relations()
-                        .flatMap(table -> table.details().guards().policies().stream()
-                                .map(policy -> new Listed(
-                                        oids.next((table.oid() + " " + policy.name()).hashCode()),
-                                        table.oid(),
-                                        policy,
-                                        policy.grantees().stream()
-                                                .filter(roles::exists)
-                                                .map(roles::oidOf)
-                                                .toList(),
-                                        text(policy.using(), viewer),
-                                        text(policy.check(), viewer))))
-                        // Its users were dropped while its table was. No statement makes a policy for nobody.
-                        .filter(listed -> !listed.roles().isEmpty() || !viewer.isDumping()))
+        return viewer.objects()
+                .relations()
+                .flatMap(table -> table.details().guards().policies().stream()
+                        .map(policy -> new Listed(
+                                oids.next((table.oid() + " " + policy.name()).hashCode()),
+                                table.oid(),
+                                policy,
+                                policy.grantees().stream()
+                                        .filter(roles::exists)
+                                        .map(roles::oidOf)
+                                        .toList(),
+                                text(policy.using(), viewer),
+                                text(policy.check(), viewer))))
+                // Its users were dropped while its table was. No statement makes a policy for nobody.
+                .filter(listed -> !listed.roles().isEmpty() || !viewer.isDumping());
+    }
+
+    static CatalogRows<?> rows(Viewer viewer) {
+        return CatalogRows.of(all(viewer))
                 .with("oid", Listed::oid)
                 .with("polname", listed -> listed.policy().name())
                 .with("polrelid", Listed::table)

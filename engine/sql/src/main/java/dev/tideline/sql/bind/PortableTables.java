@@ -255,14 +255,10 @@ final class PortableTables {
             text.enclose(
                     start,
                     mention.sample().map(sample -> sample.span().end()).orElse(end),
-                    " (SELECT " + columns + " FROM ",
-                    ") " + QuotingFunctions.name(alias) + " ");
+                    "(SELECT " + columns + " FROM ",
+                    ") " + QuotingFunctions.name(alias));
         } else {
-            boolean touchesNext = end < query.length() && Character.isLetter(query.charAt(end));
-            text.replace(
-                    start,
-                    end,
-                    name + " " + QuotingFunctions.name(alias) + columnAliases(mention) + (touchesNext ? " " : ""));
+            text.replace(start, end, name + " " + QuotingFunctions.name(alias) + columnAliases(mention));
         }
         if (mention.select().items().size() == 1
                 && mention.select().items().getFirst().value() instanceof Star star

@@ -50,17 +50,36 @@ final class Respelling {
             Replacement replacement = replacements.get(at);
             if (outermost != null) {
                 int end = outermost.getKey();
-                text.append(outermost.getValue().before())
-                        .append(spelled(at, end, end))
-                        .append(outermost.getValue().after());
+                add(
+                        outermost.getValue().before()
+                                + spelled(at, end, end)
+                                + outermost.getValue().after(),
+                        text);
                 at = end;
             } else if (replacement != null) {
-                text.append(replacement.text());
+                add(replacement.text(), text);
                 at = replacement.end();
             } else {
                 text.append(original.charAt(at++));
+                continue;
+            }
+            if (at < to && wouldMerge(text, original.charAt(at))) {
+                text.append(' ');
             }
         }
         return text.toString();
+    }
+
+    private static void add(String changed, StringBuilder text) {
+        text.append(wouldMerge(text, changed.charAt(0)) ? " " : "").append(changed);
+    }
+
+    /** What was changed may have needed no space beside it, as in {@code SELECT*FROM"t"}. */
+    private static boolean wouldMerge(StringBuilder text, char next) {
+        return !text.isEmpty() && isOfWord(text.charAt(text.length() - 1)) && isOfWord(next);
+    }
+
+    private static boolean isOfWord(char letter) {
+        return Character.isLetterOrDigit(letter) || letter > Byte.MAX_VALUE || "_$'\"".indexOf(letter) >= 0;
     }
 }

@@ -244,6 +244,28 @@ class DumpsTest {
         }
     }
 
+    @Test
+    void aParallelRestoreAddsConstraintsAndPoliciesAfterTheRows(@TempDir Path folder) throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            String archive = folder.resolve("archive").toString();
+            cluster.execute(0, """
+                    CREATE TABLE depots (id serial PRIMARY KEY, day date); CREATE TABLE visits (depot int REFERENCES depots);
+                    INSERT INTO depots (day) SELECT current_date FROM generate_series(1, 100000); INSERT INTO visits SELECT id FROM depots;
+                    ALTER TABLE depots SET (retention = '90 days', retention_column = day); ALTER TABLE visits ADD CHECK (depot > 0) NOT VALID;
+                    ALTER TABLE visits ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON visits USING (depot = 1)""");
+            dump(cluster.url(0), "-Fc", "-f", archive);
+            cluster.execute(0, "DROP TABLE visits, depots");
+
+            Finished restored = Finished.run("", "pg_restore", "--jobs", "4", "-d", cluster.url(0), archive);
+
+            assertThat(restored.exitCode()).as(restored.errors()).isZero();
+            assertThat(cluster.query(0, "INSERT INTO depots DEFAULT VALUES RETURNING id > 100000"))
+                    .containsExactly("t");
+            assertThat(cluster.query(0, "SELECT count(*) FROM depots JOIN visits ON depot = id"))
+                    .containsExactly("100000");
+        }
+    }
+
     /** Without the key that psql is given anew in each. */
     private static String dump(String... arguments) {
         Finished dump = Finished.run(

@@ -20,6 +20,7 @@ final class RandomDefinitions {
 
     private static final List<String> QUERIES = List.of(
             "TABLE {A}",
+            "SELECT*FROM\"{a}\"WHERE true UNION(TABLE\"{a}\")",
             "TABLE {a} ORDER BY {a}.{a.id} LIMIT 2",
             "SELECT * FROM ONLY {A} WHERE {A}.{a.kg} > 10",
             "SELECT {A}.* FROM ONLY ({A})",
