@@ -40,7 +40,7 @@ public interface Database {
             settings.adopt(carried);
             settings.loadId().set(loadId, false);
             Caller caller = new Caller(account, settings, client);
-            caller.interruption().startClock(Duration.ZERO);
+            caller.interruption().startClock(() -> Duration.ZERO);
             return caller;
         }
 

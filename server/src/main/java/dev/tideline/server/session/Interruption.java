@@ -34,7 +34,9 @@ public final class Interruption {
     private volatile boolean timing;
     private Instant start;
     private long startNanos;
-    private long timeoutNanos;
+    private Supplier<Duration> timeout = () -> Duration.ZERO;
+    private volatile long timeoutNanos;
+    private long askedNanos;
     private long probedNanos;
     private int checks;
 
@@ -82,14 +84,20 @@ public final class Interruption {
         cancelled = false;
     }
 
-    /** Does nothing if the statement's clock is already running. Zero means no timeout. */
-    public void startClock(Duration timeout) {
+    /**
+     * Does nothing if the statement's clock is already running.
+     *
+     * @param current the timeout, or zero for none. It is asked again and again, since this node may hear late of an admin's bound.
+     */
+    public void startClock(Supplier<Duration> current) {
         if (!timing) {
             start = Instant.now();
             startNanos = System.nanoTime();
             probedNanos = startNanos;
             checks = 0;
-            timeoutNanos = timeout.toNanos();
+            timeout = current;
+            timeoutNanos = current.get().toNanos();
+            askedNanos = startNanos;
             timing = true;
         }
     }
@@ -120,6 +128,10 @@ public final class Interruption {
     public void check() {
         if (cancelled) {
             throw new SqlException(SqlState.CANCELLED, "canceling statement due to user request");
+        }
+        if (timing && System.nanoTime() - askedNanos >= CHECK_MILLIS * 1_000_000L) {
+            askedNanos = System.nanoTime();
+            timeoutNanos = timeout.get().toNanos();
         }
         if (isOutOfTime()) {
             throw new SqlException(SqlState.CANCELLED, "canceling statement due to statement timeout");

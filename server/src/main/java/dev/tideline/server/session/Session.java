@@ -9,6 +9,7 @@ import dev.tideline.server.access.SessionActivity;
 import dev.tideline.sql.OperatorTask;
 import dev.tideline.sql.Statement;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -270,7 +271,8 @@ public final class Session implements AutoCloseable {
 
     /** Starts the statement's clock, unless it is running. */
     public void startClock() {
-        interruption().startClock(caller.login().timeoutFor(settings().statementTimeout()));
+        Duration asked = settings().statementTimeout();
+        interruption().startClock(() -> caller.login().timeoutFor(asked));
     }
 
     /** The statements that the client sent together are over. Unless there was a BEGIN, their changes are committed. */
