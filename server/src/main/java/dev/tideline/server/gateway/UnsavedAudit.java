@@ -10,10 +10,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -26,10 +29,14 @@ final class UnsavedAudit {
 
     private final Path folder;
     private final Path own;
+    private final Deque<Path> earlier = new ArrayDeque<>();
 
     UnsavedAudit(Path nodeFolder) {
         this.folder = nodeFolder.resolve("unsaved-audit");
         this.own = folder.resolve(UUID.randomUUID() + ENDING);
+        Stream.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]))
+                .filter(name -> name.endsWith(ENDING))
+                .forEach(name -> earlier.add(folder.resolve(name)));
     }
 
     /** In place of those that this run has kept so far. For one thread at a time. */
@@ -42,15 +49,19 @@ final class UnsavedAudit {
         }
     }
 
-    List<Path> ofEarlierRuns() {
-        return Stream.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]))
-                .map(folder::resolve)
-                .filter(file -> file.toString().endsWith(ENDING) && !file.equals(own))
-                .toList();
+    /** Deletes each file of an earlier run once it has been saved. After the last, it never waits for the disk. For one thread at a time. */
+    void saveEarlier(Consumer<List<AuditEvent>> save) throws IOException {
+        while (earlier.peek() instanceof Path file) {
+            if (Files.exists(file)) {
+                save.accept(read(file));
+                DurableFiles.delete(file);
+            }
+            earlier.remove();
+        }
     }
 
     /** As far as the file is sound. */
-    static List<AuditEvent> read(Path file) throws IOException {
+    private static List<AuditEvent> read(Path file) throws IOException {
         List<AuditEvent> events = new ArrayList<>();
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
             for (byte[] body = CheckedRecords.next(in); body.length > 0; body = CheckedRecords.next(in)) {

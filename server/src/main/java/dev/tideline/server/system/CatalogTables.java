@@ -2,6 +2,7 @@ package dev.tideline.server.system;
 
 import dev.tideline.catalog.state.CatalogLock;
 import dev.tideline.catalog.state.Details;
+import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,12 +50,16 @@ final class CatalogTables {
             }
             case "pg_attribute" -> attributes(viewer.objects());
             case "pg_attrdef" -> defaults(viewer.objects());
-            case "pg_namespace" -> schemas(viewer.objects());
+            case "pg_namespace" -> schemas(viewer);
             case "pg_index" -> indexes(viewer.objects());
             case "pg_type" -> types(viewer);
             case "pg_enum" -> new CatalogEnums(viewer).labels();
             case "pg_proc" -> CatalogProcedures.rows(viewer);
-            case "pg_roles", "pg_authid" -> roles(viewer.objects().roles());
+            case "pg_roles" ->
+                roles(Stream.concat(viewer.objects().roles().all(), DefaultPrivileges.anyCreator(viewer)));
+            case "pg_authid" -> roles(viewer.objects().roles().all());
+            case "pg_default_acl" -> DefaultPrivileges.rows(viewer);
+            case "pg_sequence" -> sequences(viewer.objects());
             case "pg_auth_members" -> memberships(viewer.objects().roles());
             case "pg_policy" -> ListedPolicies.rows(viewer);
             case "pg_depend" -> CatalogDependencies.of(viewer);
@@ -157,13 +163,18 @@ final class CatalogTables {
                 .with(column, Map.Entry::getValue);
     }
 
-    private static CatalogRows<?> schemas(VisibleObjects objects) {
+    private static CatalogRows<?> schemas(Viewer viewer) {
+        VisibleObjects objects = viewer.objects();
         VisibleRoles roles = objects.roles();
+        Map<Long, List<String>> accessLists = new HashMap<>();
+        objects.schemas()
+                .filter(schema -> schema.stored().isPresent())
+                .forEach(schema -> accessLists.put(schema.oid(), DefaultPrivileges.accessListOf(schema, viewer)));
         return CatalogRows.of(objects.schemas())
                 .with("oid", VisibleObjects.Schema::oid)
                 .with("nspname", VisibleObjects.Schema::name)
                 .with("nspowner", schema -> roles.oidOf(schema.details().owner()))
-                .with("nspacl", schema -> roles.accessList(schema.details(), schema.stored()));
+                .with("nspacl", schema -> accessLists.get(schema.oid()));
     }
 
     private static CatalogRows<ListedRelation> classes(VisibleObjects objects) {
@@ -196,7 +207,34 @@ final class CatalogTables {
                 .with(
                         "relforcerowsecurity",
                         relation -> relation.details().guards().isForced())
-                .always("relispopulated", true);
+                .with(
+                        "relispopulated",
+                        relation -> objects.viewOf(relation)
+                                .flatMap(StoredView::materialization)
+                                .map(how -> how.isFresh() || how.table().isPresent())
+                                .orElse(true));
+    }
+
+    /** An identity has no bounds but its type's, so it is listed with PostgreSQL's usual ones. */
+    private static CatalogRows<?> sequences(VisibleObjects objects) {
+        ToLongFunction<VisibleObjects.Sequence> greatest = entry -> Long.MAX_VALUE
+                >> (Long.SIZE
+                        - Byte.SIZE
+                                * CatalogTypes.of(entry.column().column())
+                                        .type()
+                                        .bytes());
+        Predicate<VisibleObjects.Sequence> rises =
+                entry -> entry.definition().identity().step() > 0;
+        return CatalogRows.of(objects.sequences())
+                .with("seqrelid", entry -> entry.relation().oid())
+                .with(
+                        "seqtypid",
+                        entry -> CatalogTypes.of(entry.column().column()).type().oid())
+                .with("seqstart", entry -> entry.definition().identity().start())
+                .with("seqincrement", entry -> entry.definition().identity().step())
+                .with("seqmax", entry -> rises.test(entry) ? greatest.applyAsLong(entry) : -1L)
+                .with("seqmin", entry -> rises.test(entry) ? 1L : -greatest.applyAsLong(entry) - 1)
+                .always("seqcache", 1L);
     }
 
     private static CatalogRows<?> attributes(VisibleObjects objects) {
@@ -334,8 +372,8 @@ final class CatalogTables {
                 .always("typtypmod", -1);
     }
 
-    private static CatalogRows<?> roles(VisibleRoles roles) {
-        return CatalogRows.of(roles.all())
+    private static CatalogRows<?> roles(Stream<VisibleRoles.Role> roles) {
+        return CatalogRows.of(roles)
                 .with("oid", VisibleRoles.Role::oid)
                 .with("rolname", VisibleRoles.Role::name)
                 .with("rolsuper", VisibleRoles.Role::isAdmin)

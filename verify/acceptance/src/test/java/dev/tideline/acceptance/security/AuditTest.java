@@ -136,13 +136,15 @@ class AuditTest {
         assertThat(kept).isNotEmpty();
 
         for (int round = 0; round < 2; round++) {
-            for (var file : kept.entrySet()) {
-                if (round > 0) {
-                    DurableFiles.replace(file.getKey(), file.getValue());
+            if (round > 0) {
+                cluster.kill(4);
+                for (var file : kept.entrySet()) {
+                    Files.write(file.getKey(), file.getValue());
                 }
-                while (Files.exists(file.getKey())) {
-                    pause();
-                }
+                cluster.restart();
+            }
+            while (kept.keySet().stream().anyMatch(Files::exists)) {
+                pause();
             }
             assertThat(cluster.query(0, entries)).as("round %d", round).hasSize(1);
         }
