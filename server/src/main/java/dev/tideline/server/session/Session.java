@@ -12,11 +12,8 @@ import dev.tideline.sql.OperatorTask;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.syntax.TableNames;
 import java.io.IOException;
-<<<<<<< HEAD
 import java.time.Duration;
-=======
 import java.io.UncheckedIOException;
->>>>>>> next
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
