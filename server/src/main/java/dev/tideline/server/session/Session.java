@@ -12,8 +12,8 @@ import dev.tideline.sql.OperatorTask;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.syntax.TableNames;
 import java.io.IOException;
-import java.time.Duration;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -247,7 +247,7 @@ public final class Session implements AutoCloseable {
                 if (!block.isExplicit() && isLast.getAsBoolean()) {
                     throw onlyInBlocks("LOCK TABLE");
                 }
-                block.lock(lock);
+                block.lock(lock, request);
                 yield "LOCK TABLE";
             }
             case Statement.Analyze(List<Statement.Query> readings) -> {

@@ -69,6 +69,28 @@ class LoadIdRulesTest extends SharedCluster {
         assertThat(CLUSTER.query(3, "SELECT count(*) FROM id_c")).containsExactly("2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PRIMARY KEY"})
+    void aRepeatMayDrawOtherIdentitiesUnlessItIsToldOfThem(String key, @TempDir Path folder)
+            throws IOException, SQLException {
+        first.query("CREATE TABLE id_c (n SERIAL " + key + ", t VARCHAR(3))");
+        String insert = setId + "INSERT INTO id_c (t) VALUES ('a     '), ('b')";
+        assertThat(first.query(insert)).isEqualTo("SET, INSERT 0 2, I");
+
+        assertThat(second.query(insert)).isEqualTo("SET, INSERT 0 0, I");
+        assertThat(load(Files.writeString(folder.resolve("same.csv"), "t\nb\n\"a  \"\n"))
+                        .output())
+                .startsWith("Added no rows");
+        for (String other : List.of(
+                insert.replace("'b'", "'c'"),
+                insert + " RETURNING n",
+                insert + "; SELECT n FROM id_c",
+                setId + "INSERT INTO id_c VALUES (DEFAULT, 'a  '), (99, 'b')")) {
+            assertThat(second.query(other)).as(other).endsWith("error 23505, I");
+        }
+        assertThat(CLUSTER.query(3, "SELECT n FROM id_c")).containsExactlyInAnyOrder("1", "2");
+    }
+
     @Test
     void whoeverSendsThem() throws IOException, SQLException {
         first.query("CREATE USER id_writer PASSWORD 'p' IN ROLE writer; GRANT INSERT ON id_a TO id_writer");
@@ -190,10 +212,12 @@ class LoadIdRulesTest extends SharedCluster {
                     n SMALLINT DEFAULT 2, unused INTEGER)
                 """);
         first.query("ALTER TABLE id_c ALTER n TYPE DECIMAL(30,3)");
-        for (String drop : List.of("DROP currency", "DROP rate, DROP n", "ALTER unused SET DEFAULT 9, DROP unused")) {
+        for (String drop : List.of(
+                "DROP currency", "DROP rate, DROP n", "ALTER unused SET DEFAULT 9; ALTER TABLE id_c DROP unused")) {
             String load = "SET tideline.load_id = '" + drop + "'; INSERT INTO id_c (x) VALUES (1), (2)";
             assertThat(first.query(load)).isEqualTo("SET, INSERT 0 2, I");
-            assertThat(first.query("ALTER TABLE id_c " + drop)).isEqualTo("ALTER TABLE, I");
+            assertThat(first.query("ALTER TABLE id_c " + drop))
+                    .isEqualTo("ALTER TABLE, ".repeat(drop.split(";", -1).length) + "I");
 
             assertThat(second.query(load)).as(drop).isEqualTo("SET, INSERT 0 0, I");
             assertThat(second.query(load.replace("(2)", "(3)"))).as(drop).endsWith("error 23505, I");
