@@ -8,7 +8,7 @@ public sealed interface SourceChange {
     record CreateConnection(KafkaConnection connection) implements SourceChange {}
 
     /** Takes only its brokers and its options. */
-    /** @param basis what its statement found, and took the other options from */
+    /** The basis is what its statement found, and took the other options from. */
     record AlterConnection(KafkaConnection connection, KafkaConnection basis) implements SourceChange {}
 
     record DropConnection(long connection) implements SourceChange {}

@@ -92,7 +92,7 @@ class AnalystFormsTest {
     void pathsAreSpelledAsInPostgres() {
         String query = """
                 SELECT jsonb_path_query_array('{"नाम": 1, "ชื่อ": 2, "a": [0.2, 1], "a b": 4, "x~y": 5, "😀": 6, "1": 7, "q\\"": 8}',
-                    '%s', '{"top speed": 90, "1": 2, "é": 3}')""";
+                    '@path', '{"top speed": 90, "1": 2, "é": 3}')""";
         assertThat("""
                 $.नाम
                 $.ชื่อ
@@ -115,7 +115,7 @@ class AnalystFormsTest {
                 $.a[*] ? (@ < 1.e0 && @ > .1e0)
                 $"top speed" + $1 + $é
                 "a\\vb"
-                $.a b""".lines().flatMap(path -> twins.difference(query.formatted(path)).stream()))
+                $.a b""".lines().flatMap(path -> twins.difference(query.replace("@path", path)).stream()))
                 .isEmpty();
     }
 
