@@ -108,10 +108,19 @@ public record Users(
      *
      * @param groups the ids of the linked groups that they are in
      * @param mayBeNew whether they have just logged in
+     * @param keepsLastGroups false in the logs of revision 13, which took a leaver out of the linked groups
      */
     @Since(13)
-    public record FollowDirectory(String name, String identity, List<Long> groups, boolean mayBeNew)
-            implements Change {}
+    public record FollowDirectory(
+            String name,
+            String identity,
+            List<Long> groups,
+            boolean mayBeNew,
+            @Since(14) boolean keepsLastGroups) implements Change {
+        public FollowDirectory(String name, String identity, List<Long> groups, boolean mayBeNew) {
+            this(name, identity, groups, mayBeNew, true);
+        }
+    }
 
     @Since(13)
     public record Note(AuditEvent event) implements Change {}
@@ -221,6 +230,11 @@ public record Users(
                 .forEach(user ->
                         user.attributes().group().ifPresent(group -> linked.put(user.id(), group.distinguishedName())));
         return linked;
+    }
+
+    /** Those that the user is directly in. A leaver's last linked groups are only for what it owns, and do not count. */
+    public Stream<Long> groupsOf(User user) {
+        return user.attributes().hasLeft() ? new DirectoryRules(this).unlinkedGroups(user) : user.groups().stream();
     }
 
     /** Whether the catalog has yet to hear this. */

@@ -5,16 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.broker.TopicWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
@@ -206,6 +211,115 @@ class KafkaSourceTest {
                 .asString()
                 .startsWith("bad|00ff|")
                 .contains("not JSON");
+    }
+
+    @Test
+    void aMessageIsBadOnlyIfNoTableTakesAnythingOfIt() throws Exception {
+        rig.brokers.createTopic("sparse", 1);
+        rig.send("sparse", "{'kg': 1, 'note': 'a'}", "{'kg': 2}", "{'payload': {'kg': 4}}", "{'note': 'b'}");
+        rig.run("""
+                CREATE TABLE sparse (kg INT); CREATE TABLE sparse_notes (at BIGINT, note TEXT DEFAULT 'none');
+                CREATE SOURCE sparse FROM CONNECTION kafka TOPIC 'sparse'
+                    INTO sparse INTO sparse_notes (at FROM OFFSET, note) REJECTS INTO sparse_rejects""");
+        rig.awaitMessages("sparse", 4);
+        assertThat(rig.rows("SELECT count(*), sum(kg) FROM sparse")).containsExactly("3|3");
+        assertThat(rig.rows("SELECT * FROM sparse_notes ORDER BY at")).containsExactly("0|a", "1|none", "3|b");
+        assertThat(rig.rows("SELECT message_offset FROM sparse_rejects")).containsExactly("2");
+    }
+
+    @Test
+    void anIdentityThatRunsOutStopsTheSourceAndBlamesNoMessage() throws Exception {
+        rig.brokers.createTopic("numbered", 1);
+        rig.send("numbered", "{'n': 1}", "{'n': 2}", "{'n': 3}");
+        rig.run("""
+                CREATE TABLE numbered (id INT GENERATED ALWAYS AS IDENTITY (START WITH 2147483646), n INT);
+                CREATE SOURCE numbered FROM CONNECTION kafka TOPIC 'numbered' INTO numbered REJECTS INTO numbered_rejects""");
+        rig.awaitStop("numbered", "22003");
+        rig.run("ALTER TABLE numbered ALTER id RESTART WITH 1");
+        rig.await("SELECT n FROM numbered ORDER BY n", "1", "2", "3");
+        assertThat(rig.rows("TABLE numbered_rejects")).isEmpty();
+    }
+
+    @Test
+    void aBlockThatReadsATopicAgainFailsIfRowsCameAfterItsTruncate() throws Exception {
+        rig.brokers.createTopic("again", 1);
+        String create = "CREATE SOURCE again FROM CONNECTION kafka TOPIC 'again' INTO again";
+        rig.run("CREATE TABLE again (n INT)", create);
+        List<List<String>> blocks = List.of(
+                List.of("TRUNCATE again", "DROP SOURCE again; " + create),
+                List.of("DROP SOURCE again; " + create + "; TRUNCATE again", "SELECT 1"),
+                List.of("TRUNCATE again", "ALTER SOURCE again RESTART AT EARLIEST"));
+        for (List<String> block : blocks) {
+            try (Connection other = rig.cluster.connect(0);
+                    Statement statement = other.createStatement()) {
+                statement.execute("BEGIN; " + block.getFirst());
+                rig.send("again", "{'n': 1}");
+                rig.await("SELECT count(*) FROM again", String.valueOf(blocks.indexOf(block) + 1));
+                if (block.getLast().contains("RESTART")) {
+                    rig.run("ALTER SOURCE again PAUSE");
+                }
+                assertFails("40001", () -> statement.execute(block.getLast() + "; COMMIT"));
+            }
+        }
+    }
+
+    @Test
+    void aBlockDoesNotPutAConnectionsOldOptionsBack() throws Exception {
+        rig.run("CREATE CONNECTION raced TO KAFKA '%s'".formatted(rig.brokers.addresses()));
+        try (Connection other = rig.cluster.connect(0);
+                Statement statement = other.createStatement()) {
+            statement.execute("BEGIN; ALTER CONNECTION raced OPTIONS (advertised '127.0.0.1:1')");
+            rig.run("ALTER CONNECTION raced OPTIONS (topics 'freight.*')");
+            assertFails("40001", () -> statement.execute("COMMIT"));
+        }
+        assertThat(rig.rows("SELECT topics FROM system.kafka_connections WHERE connection_name = 'raced'"))
+                .containsExactly("freight.*");
+    }
+
+    @Test
+    void aBacklogOfShortMessagesFillsAWideTable() throws Exception {
+        rig.brokers.createTopic("wide", 1);
+        rig.send(
+                "wide",
+                IntStream.range(0, 70_000).mapToObj("{'c0': %d}"::formatted).toArray(String[]::new));
+        rig.run(
+                IntStream.range(0, 1500)
+                        .mapToObj("c%d FLOAT8"::formatted)
+                        .collect(Collectors.joining(
+                                ", ", "CREATE TABLE wide (", ") PARTITION BY HASH (c0) PARTITIONS 1")),
+                "CREATE SOURCE wide FROM CONNECTION kafka TOPIC 'wide' INTO wide");
+        for (int saved = 10_000; saved <= 70_000; saved += 10_000) {
+            rig.await("SELECT count(*) >= %d FROM wide".formatted(saved), "t");
+        }
+        assertThat(rig.rows("SELECT count(*), count(DISTINCT c0) FROM wide")).containsExactly("70000|70000");
+        rig.run("DROP TABLE wide CASCADE");
+    }
+
+    @Test
+    void aKeyMayHaveAtItsTopWhatTheValueNests() throws Exception {
+        rig.brokers.createTopic("nested", 1);
+        rig.send("nested", "{'id': 1}=>{'after': {'id': 1}}", "{'id': 2}=>{'after': {'id': 2}}", "{'id': 1}=>");
+        rig.run("""
+                CREATE TABLE nested (parcel INT PRIMARY KEY);
+                CREATE SOURCE nested FROM CONNECTION kafka TOPIC 'nested' INTO nested (parcel FROM 'after' -> 'id')
+                    ON TOMBSTONE DELETE REJECTS INTO nested_rejects""");
+        rig.awaitMessages("nested", 3);
+        assertThat(rig.rows("TABLE nested")).containsExactly("2");
+    }
+
+    /** The three are there before the source, so its first fetch has them all. */
+    @Test
+    @KnownIssue(name = "second-key-rejects-by-where-a-batch-ends", failsWith = "rejected offsets")
+    void aSecondKeyRejectsWhereverABatchEnds() throws Exception {
+        rig.brokers.createTopic("docks", 1);
+        rig.send("docks", "{'id': 1, 'dock': 'A'}", "{'id': 2, 'dock': 'A'}", "{'id': 1, 'dock': 'B'}");
+        rig.run("""
+                CREATE TABLE docks (id INT PRIMARY KEY, dock TEXT UNIQUE);
+                CREATE SOURCE docks FROM CONNECTION kafka TOPIC 'docks' INTO docks REJECTS INTO dock_rejects""");
+        rig.awaitMessages("docks", 3);
+        assertThat(rig.rows("SELECT message_offset FROM dock_rejects"))
+                .as("rejected offsets")
+                .containsExactly("1");
     }
 
     @Test
