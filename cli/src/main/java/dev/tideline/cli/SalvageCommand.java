@@ -64,7 +64,8 @@ final class SalvageCommand implements Callable<Integer> {
         Table shape = shape();
         List<Type> types = shape.visibleColumns().stream().map(Column::type).toList();
         if (!into.isEmpty()
-                && !(types(loader, into).equals(types) && rowsBySegment(into).isEmpty())) {
+                && !(types(loader, into).equals(types(loader, table))
+                        && rowsBySegment(into).isEmpty())) {
             throw new IllegalArgumentException(
                     "\"%s\" must be empty, and have the types of \"%s\": %s.".formatted(into, table, types));
         }

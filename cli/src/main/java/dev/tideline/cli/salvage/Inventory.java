@@ -1,7 +1,6 @@
 package dev.tideline.cli.salvage;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.RowHash;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.table.Table;
 import java.io.IOException;
@@ -106,7 +105,7 @@ public final class Inventory {
     private void addIfItFits(SegmentFile file, boolean listed) {
         if (file.fits()) {
             Batch first = file.batches().findFirst().orElseThrow();
-            items.add(new Item(file, listed, file.rows(), RowHash.of(first.columns(), first.size())[0]));
+            items.add(new Item(file, listed, file.rows(), SegmentFile.rowHashes(first)[0]));
         }
     }
 

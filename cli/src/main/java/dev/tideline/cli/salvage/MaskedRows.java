@@ -1,7 +1,6 @@
 package dev.tideline.cli.salvage;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.RowHash;
 import dev.tideline.columns.table.RowSet;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,7 +26,7 @@ public final class MaskedRows {
             if (item.listed() && mask != null) {
                 long[] hashes = item.file()
                         .batches()
-                        .flatMapToLong(batch -> Arrays.stream(hashes(batch)))
+                        .flatMapToLong(batch -> Arrays.stream(SegmentFile.rowHashes(batch)))
                         .toArray();
                 mask.stream().forEach(row -> copies.merge(hashes[row], 1, Integer::sum));
             }
@@ -49,7 +48,7 @@ public final class MaskedRows {
         return inventory.distinct().stream()
                 .flatMap(item -> item.file().batches())
                 .map(batch -> {
-                    long[] hashes = hashes(batch);
+                    long[] hashes = SegmentFile.rowHashes(batch);
                     int[] kept = IntStream.range(0, batch.size())
                             .filter(row ->
                                     !left.containsKey(hashes[row]) || left.merge(hashes[row], -1, Integer::sum) < 0)
@@ -57,9 +56,5 @@ public final class MaskedRows {
                     return kept.length == batch.size() ? batch : batch.gather(kept, kept.length);
                 })
                 .filter(batch -> batch.size() > 0);
-    }
-
-    private static long[] hashes(Batch batch) {
-        return RowHash.of(batch.columns(), batch.size());
     }
 }

@@ -1,6 +1,7 @@
 package dev.tideline.cli.salvage;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -57,9 +58,24 @@ public record SegmentFile(Path path, long id, long checksum, Table table) {
 
     long[] sortedRowHashes() {
         return batches()
-                .flatMapToLong(batch -> LongStream.of(RowHash.of(batch.columns(), batch.size())))
+                .flatMapToLong(batch -> LongStream.of(rowHashes(batch)))
                 .sorted()
                 .toArray();
+    }
+
+    /** Unlike a key's hash, these tell 0 from -0, since either may be the row that was deleted. */
+    static long[] rowHashes(Batch batch) {
+        long[] hashes = RowHash.of(batch.columns(), batch.size());
+        for (int column = 0; column < batch.columns().size(); column++) {
+            if (batch.column(column) instanceof DoubleVector doubles) {
+                for (int row = 0; row < batch.size(); row++) {
+                    if (Double.valueOf(-0.0).equals(doubles.get(row))) {
+                        hashes[row] = RowHash.mix(hashes[row] + column + 1);
+                    }
+                }
+            }
+        }
+        return hashes;
     }
 
     private SegmentReader open() {

@@ -51,7 +51,8 @@ final class UnsavedAudit {
 
     /** Deletes each file of an earlier run once it has been saved. After the last, it never waits for the disk. For one thread at a time. */
     void saveEarlier(Consumer<List<AuditEvent>> save) throws IOException {
-        while (earlier.peek() instanceof Path file) {
+        while (!earlier.isEmpty()) {
+            Path file = earlier.element();
             if (Files.exists(file)) {
                 save.accept(read(file));
                 DurableFiles.delete(file);

@@ -100,6 +100,26 @@ class SalvageCommandTest {
     }
 
     @Test
+    void enumsPaddedTextsAndTheSignOfAZeroComeBack() throws Exception {
+        try (TestCluster one = TestCluster.start(1, "768m")) {
+            one.execute(
+                    0,
+                    "CREATE TYPE stage AS ENUM ('a', 'b')",
+                    "CREATE TABLE t (k int, v float8, s stage, c char(3)) PARTITION BY HASH (k) PARTITIONS 1",
+                    "CREATE TABLE saved (LIKE t)",
+                    "INSERT INTO t SELECT i / 2, (CASE i % 2 WHEN 0 THEN '0' ELSE '-0' END)::float8, 'b', 'x' FROM generate_series(0, 1999) g (i)",
+                    "DELETE FROM t WHERE k = 0 AND v::text = '-0'");
+            String folder = one.local().dataDirectory(0).resolve("storage").toString();
+
+            Finished run = Finished.tideline("salvage", "--url", one.url(0), "t", folder, "--into", "saved");
+
+            assertThat(run.output()).as(run.errors()).contains("Saved 1999 rows");
+            assertThat(one.query(0, "SELECT v::text, s, c FROM saved WHERE k = 0"))
+                    .containsExactly("0|b|x  ");
+        }
+    }
+
+    @Test
     void filesFromBeforeAnAlterationAreReadAsQueriesReadThem() throws Exception {
         try (TestCluster cluster = TestCluster.start(5, "512m")) {
             cluster.execute(
