@@ -240,10 +240,10 @@ final class LdapDirectory implements AutoCloseable {
             }
             found.addAll(Objects.requireNonNullElse(cut.getSearchEntries(), List.of()));
             for (String group : linked) {
-                if (new DN(group).isDescendantOf(directory.base(), true)
-                        && connection.searchForEntry(group, SearchScope.BASE, filter, SearchRequest.NO_ATTRIBUTES)
-                                instanceof SearchResultEntry entry) {
-                    found.add(entry);
+                if (new DN(group).isDescendantOf(directory.base(), true)) {
+                    Optional.ofNullable(connection.searchForEntry(
+                                    group, SearchScope.BASE, filter, SearchRequest.NO_ATTRIBUTES))
+                            .ifPresent(found::add);
                 }
             }
         }
