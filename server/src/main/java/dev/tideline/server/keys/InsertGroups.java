@@ -34,7 +34,7 @@ public final class InsertGroups {
 
     /** Is run by a group's first member, on its thread. It saves all or none, and if it throws a client's error, none. */
     interface Saving {
-        /** @param mayCommit must be asked just before each commit. False if a member has been cancelled. */
+        /** It must ask {@code mayCommit} just before the commit, which is false if a member has been cancelled. */
         Optional<Outcome> save(List<Member> members, BooleanSupplier mayCommit);
     }
 

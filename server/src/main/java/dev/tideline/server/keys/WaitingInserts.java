@@ -207,7 +207,7 @@ public final class WaitingInserts {
     /** What all of them do to this very snapshot. */
     KeyResolution resolveAll(KeyedSnapshot snapshot) {
         // The transaction's own large deletes have segments copied, whenever their masks grow too large.
-        if (restsOn(snapshot) && soFar instanceof KeyResolution known && known.hasRowsOnlyIn(snapshot::lists)) {
+        if (restsOn(snapshot) && soFar != null && soFar.hasRowsOnlyIn(snapshot::lists)) {
             resolveLatest(snapshot);
         } else {
             resolveAnew(snapshot);

@@ -34,7 +34,8 @@ final class SeenLocks {
     }
 
     boolean isGranted(long id) {
-        return byId.get(id) instanceof CatalogLock lock && lock.isGranted();
+        CatalogLock lock = byId.get(id);
+        return lock != null && lock.isGranted();
     }
 
     boolean isWaiting(long id) {

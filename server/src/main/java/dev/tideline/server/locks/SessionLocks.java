@@ -84,7 +84,7 @@ public final class SessionLocks {
         isInBlock = true;
     }
 
-    /** Whether the transaction has waited for a lock. */
+    /** Whether the transaction may have waited for a lock. */
     public boolean hasWaited() {
         return hasWaited;
     }
@@ -290,6 +290,7 @@ public final class SessionLocks {
     private Optional<Long> ask(Name name, boolean waits, boolean isUnasked) {
         long startNanos = System.nanoTime();
         NodeLocks all = node();
+        hasWaited |= waits;
         while (true) {
             long id = ThreadLocalRandom.current().nextLong();
             CatalogLock wanted = new CatalogLock(

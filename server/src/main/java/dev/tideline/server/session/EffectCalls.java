@@ -155,10 +155,12 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
         List<@Nullable Object> row = new ArrayList<>();
         for (Output output : places) {
             int at = output.place();
+            SelectItem call = output.call().orElse(null);
             row.add(
-                    output.call().orElse(null) instanceof SelectItem call
-                            ? action.apply(Objects.requireNonNull(effectOf(call)), given.subList(at, at + width(call)))
-                            : given.get(at));
+                    call == null
+                            ? given.get(at)
+                            : action.apply(
+                                    Objects.requireNonNull(effectOf(call)), given.subList(at, at + width(call))));
         }
         return row;
     }

@@ -78,7 +78,8 @@ final class LockQueue {
             }
         }
         for (CatalogLock lock : queues.isEmpty() ? List.<CatalogLock>of() : locks) {
-            if (lock.isGranted() && queues.get(lock.subject()) instanceof LockQueue queue) {
+            LockQueue queue = queues.get(lock.subject());
+            if (lock.isGranted() && queue != null) {
                 queue.holders.add(lock);
                 queue.holdingSessions.add(lock.session());
             }

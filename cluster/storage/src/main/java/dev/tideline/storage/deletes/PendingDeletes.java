@@ -117,9 +117,9 @@ public final class PendingDeletes implements AutoCloseable {
         Map<Long, Segment> listed = committed.segments(table.id(), ids);
         Map<Long, Segment> appended = listed.size() == ids.size() ? Map.of() : appendedSegments();
         for (long id : ids) {
+            SegmentDeletes own = bySegment.get(id);
             if (!byCopy.containsKey(id)
-                    && (!(listed.containsKey(id) || appended.containsKey(id))
-                            || (bySegment.get(id) instanceof SegmentDeletes own && own.isPurged()))) {
+                    && (!(listed.containsKey(id) || appended.containsKey(id)) || (own != null && own.isPurged()))) {
                 // In the copy, those positions are other rows'.
                 throw conflict.apply("rows of \"" + table.name() + "\" have moved since they were found");
             }

@@ -111,9 +111,9 @@ final class KeyQueue {
             if (blockers(waiter).findAny().isEmpty()) {
                 all.remove();
                 grant(waiter, nowNanos);
-            } else if (waiter.refusal() instanceof Runnable refusal) {
+            } else if (waiter.refusal() != null) {
                 all.remove();
-                refusal.run();
+                waiter.refusal().run();
             }
         }
     }

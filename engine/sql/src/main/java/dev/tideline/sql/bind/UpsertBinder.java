@@ -30,7 +30,8 @@ import java.util.stream.Stream;
 /** Binds an INSERT ... ON CONFLICT, as a query for the proposed rows and what is done with each. */
 public final class UpsertBinder {
     /**
-     * @param rows in order, with all of the table's columns
+     * The rows are in order, and have all of the table's columns.
+     *
      * @param givenColumns how many outputs the statement's query has
      */
     public record Upsert(Plan rows, ConflictAction action, int givenColumns) {}

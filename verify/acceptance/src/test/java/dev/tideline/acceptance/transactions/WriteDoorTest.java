@@ -135,12 +135,14 @@ class WriteDoorTest {
         }
         try (WireSession leaver = new WireSession(cluster.url(0), "application_name", "batch")) {
             for (int row = 0; row < 400; row++) {
-                leaver.bind("", "INSERT INTO charges VALUES (" + row + ")");
+                leaver.bind("", row == 0 ? "SELECT pg_advisory_xact_lock(1)" : "INSERT INTO charges VALUES (1)");
                 leaver.send('E', "\0\0\0\0\0");
             }
             leaver.post('S', "");
+            while (cluster.query(0, "SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
+                ok(one, "SELECT 1");
+            }
         }
-        LockSupport.parkNanos(Duration.ofMillis(500).toNanos());
         ok(one, "COMMIT");
         while (!cluster.query(0, "SELECT 1 FROM pg_stat_activity WHERE application_name = 'batch'")
                 .isEmpty()) {
@@ -310,7 +312,7 @@ class WriteDoorTest {
         ok(one, "BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE stock SET v = 1 WHERE k = 30");
         String segments = "SELECT segment FROM system.replicas WHERE table_name = 'stock'";
         List<String> before = cluster.query(0, segments);
-        for (int key = -1; cluster.query(0, segments).stream().anyMatch(before::contains); key--) {
+        for (int key = -1; key > -300 && cluster.query(0, segments).stream().anyMatch(before::contains); key--) {
             ok(other, "INSERT INTO stock VALUES (" + key + ", 0)");
             LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
         }
@@ -355,7 +357,7 @@ class WriteDoorTest {
     /** Sends a statement that must wait. No result depends on the pause, which only lets a faulty one get further. */
     private static void start(WireSession session, String sql) throws IOException, SQLException {
         session.post('Q', sql + "\0");
-        for (int look = 0; look < 50 && !isRunning(sql); look++) {
+        while (!isRunning(sql)) {
             LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
         }
         LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
