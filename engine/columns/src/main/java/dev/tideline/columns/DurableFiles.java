@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,6 +82,12 @@ public final class DurableFiles {
     }
 
     private static void write(Path file, byte[] content, FileAttribute<?>... attributes) throws IOException {
+        if (holds(file, content)) {
+            // This needs no room, so a node on a full disk can still start.
+            sync(file);
+            sync(folderOf(file));
+            return;
+        }
         long self = ProcessHandle.current().pid();
         Path draft = file.resolveSibling("draft-" + file.getFileName() + "-" + self);
         Files.deleteIfExists(draft);
@@ -92,6 +99,14 @@ public final class DurableFiles {
             sync(folderOf(file));
         } finally {
             Files.deleteIfExists(draft);
+        }
+    }
+
+    private static boolean holds(Path file, byte[] content) {
+        try {
+            return Files.size(file) == content.length && Arrays.equals(Files.readAllBytes(file), content);
+        } catch (IOException missingOrDamaged) {
+            return false;
         }
     }
 

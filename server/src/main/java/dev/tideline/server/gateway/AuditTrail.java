@@ -14,7 +14,6 @@ import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.DurableFiles;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.dataflow.protocol.Errors;
@@ -415,13 +414,11 @@ public final class AuditTrail {
     }
 
     private void writeThoseOfEarlierRuns() throws IOException {
-        for (Path file : requireNonNull(files).ofEarlierRuns()) {
-            List<AuditEvent> events = UnsavedAudit.read(file);
+        requireNonNull(files).saveEarlier(events -> {
             if (!events.isEmpty() && catalog.local().table(AuditTable.STORED).isPresent()) {
                 saveOnce(events);
             }
-            DurableFiles.delete(file);
-        }
+        });
     }
 
     /** Not by the table's stream, whose node may be stopping too. */

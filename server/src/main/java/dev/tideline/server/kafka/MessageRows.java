@@ -9,6 +9,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.VectorBuilder;
+import dev.tideline.columns.table.MessageTarget.Origin;
 import dev.tideline.columns.table.MessageTarget.Part;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -27,6 +28,10 @@ public final class MessageRows {
     private final String topic;
     private final List<FieldReader> fields;
     private final JsonMembers members;
+
+    /** A key may have at its top what the value has deeper down. */
+    private final JsonMembers flatMembers;
+
     private final boolean readsJson;
 
     public MessageRows(String table, String topic, List<FieldReader> fields) {
@@ -34,6 +39,10 @@ public final class MessageRows {
         this.topic = topic;
         this.fields = fields;
         this.members = new JsonMembers(fields.stream().map(FieldReader::origin).toList());
+        this.flatMembers = new JsonMembers(fields.stream()
+                .map(field -> field.origin().path())
+                .map(path -> new Origin(Part.PATH, path.isEmpty() ? path : List.of(path.getLast()), 0))
+                .toList());
         this.readsJson =
                 fields.stream().anyMatch(field -> !field.origin().path().isEmpty());
     }
@@ -47,8 +56,8 @@ public final class MessageRows {
     public Batch values(List<KafkaMessage> messages, int[] places, IntFunction<String> errors) {
         return rows(places, (place, index, out) -> {
             KafkaMessage message = messages.get(place);
-            if (index == 0 && readsJson && !members.read(requireNonNull(message.value()))) {
-                throw new SqlException(SqlState.BAD_COPY_FORMAT, "the message has a member for no column");
+            if (index == 0 && readsJson) {
+                members.read(requireNonNull(message.value()));
             }
             FieldReader field = fields.get(index);
             switch (field.origin().part()) {
@@ -87,6 +96,10 @@ public final class MessageRows {
             members.read(key);
             Utf8Span member = members.valueOf(index);
             if (member == null) {
+                flatMembers.read(key);
+                member = flatMembers.valueOf(index);
+            }
+            if (member == null) {
                 throw new SqlException(SqlState.NOT_NULL_VIOLATION, "the message's key has no such member");
             }
             field.addMember(member, out);
@@ -121,9 +134,6 @@ public final class MessageRows {
     private SqlException placed(SqlException failure, FieldReader field) {
         String cause = (failure.getCause() instanceof SqlException bare ? bare : failure).getMessage();
         return new SqlException(
-                failure.state(),
-                failure.state() == SqlState.BAD_COPY_FORMAT
-                        ? "%s of %s".formatted(cause, table)
-                        : "column %s of %s: %s".formatted(field.column().name(), table, cause));
+                failure.state(), "column %s of %s: %s".formatted(field.column().name(), table, cause));
     }
 }
