@@ -8,7 +8,6 @@ import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.LocalCluster;
 import dev.tideline.cli.client.Connections;
-import dev.tideline.columns.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -181,13 +180,15 @@ class AuditTest {
         assertThat(kept).isNotEmpty();
 
         for (int round = 0; round < 2; round++) {
-            for (var file : kept.entrySet()) {
-                if (round > 0) {
-                    DurableFiles.replace(file.getKey(), file.getValue());
+            if (round > 0) {
+                cluster.kill(4);
+                for (var file : kept.entrySet()) {
+                    Files.write(file.getKey(), file.getValue());
                 }
-                while (Files.exists(file.getKey())) {
-                    pause();
-                }
+                cluster.restart();
+            }
+            while (kept.keySet().stream().anyMatch(Files::exists)) {
+                pause();
             }
             assertThat(cluster.query(0, entries)).as("round %d", round).hasSize(1);
         }
