@@ -62,13 +62,15 @@ class LeaderLossTest {
             int[] others = votersBut(leader);
             cluster.create(others[1], "before");
 
-            cluster.isolate(others[0]);
-            for (int voter : List.of(others[2], others[3])) {
-                cluster.cut(leader, voter);
-                cluster.cut(voter, leader);
+            // A hand-over begins under this lock, so the leader cannot help.
+            synchronized (Internals.get(cluster.node(leader), "voter", "run", "notes")) {
+                cluster.isolate(others[0]);
+                for (int voter : List.of(others[2], others[3])) {
+                    cluster.cut(leader, voter);
+                    cluster.cut(voter, leader);
+                }
+                cluster.create(others[2], "after");
             }
-
-            cluster.create(others[2], "after");
             assertThat(cluster.tables(others[3])).contains("before", "after");
         }
     }

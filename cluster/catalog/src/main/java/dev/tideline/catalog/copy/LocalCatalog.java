@@ -299,20 +299,28 @@ public final class LocalCatalog {
     private boolean adopt(History other, Collection<Link> lastLinks) {
         synchronized (this) {
             if (other.version() <= version()) {
-                return agreesWith(other.tip());
+                boolean agrees = agreesWith(other.tip());
+                if (agrees && other.version() == version() && lastLinks.size() > tail.size()) {
+                    // A peer's image came first.
+                    replaceTail(lastLinks);
+                }
+                return agrees;
             }
             if (!agree(!other.lineage().contradicts(history.tip()), history.tip(), other.tip())) {
                 return false;
             }
-            tail.clear();
-            lastLinks.forEach(link -> tail.put(link.tip().version(), link));
-            tailBytes =
-                    lastLinks.stream().mapToLong(link -> link.entry().length).sum();
+            replaceTail(lastLinks);
             lastPressing = other.version();
             history = other;
         }
         announce();
         return true;
+    }
+
+    private void replaceTail(Collection<Link> links) {
+        tail.clear();
+        links.forEach(link -> tail.put(link.tip().version(), link));
+        tailBytes = links.stream().mapToLong(link -> link.entry().length).sum();
     }
 
     private boolean agree(boolean consistent, Tip ours, Tip theirs) {
