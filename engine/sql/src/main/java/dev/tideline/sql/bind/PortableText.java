@@ -58,7 +58,7 @@ public final class PortableText {
         this.text = new Respelling(query);
     }
 
-    /** @param function present if the query is the body of one */
+    /** Binds the query, which may be the body of a function. */
     public void bind(Binding rehearsal, Optional<SqlFunction> function) {
         rehearsal.spellInto(this);
         binding = Optional.of(rehearsal);
