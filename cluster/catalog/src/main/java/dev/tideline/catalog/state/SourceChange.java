@@ -7,8 +7,7 @@ public sealed interface SourceChange {
     /** The catalog gives it its id. */
     record CreateConnection(KafkaConnection connection) implements SourceChange {}
 
-    /** Takes only its brokers and its options. */
-    /** The basis is what its statement found, and took the other options from. */
+    /** Takes only its brokers and its options. The basis is what its statement found, and took the other options from. */
     record AlterConnection(KafkaConnection connection, KafkaConnection basis) implements SourceChange {}
 
     record DropConnection(long connection) implements SourceChange {}
