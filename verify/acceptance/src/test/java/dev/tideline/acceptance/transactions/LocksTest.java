@@ -119,31 +119,41 @@ class LocksTest {
         assertThat(cluster.query(0, "TABLE idle UNION ALL TABLE paused")).containsExactly("2", "2");
     }
 
+    /** The pause must fall within a statement, so many sessions are kept busy. */
     @Test
     void aSessionThatHasLostItsAdvisoryLockDropsNothing() throws Exception {
+        int count = 100;
+        int rounds = 30;
         List<WireSession> sessions = new ArrayList<>();
-        for (int key = 100; key < 120; key++) {
+        for (int key = 0; key < count; key++) {
             sessions.add(new WireSession(cluster.url(4)));
-            sessions.getLast().query("SELECT pg_advisory_lock(%d); CREATE TABLE rates_%1$d (n int)".formatted(key));
+            sessions.getLast().query("SELECT pg_advisory_lock(7, " + key + ")");
+        }
+        for (int round = 0; round < rounds; round++) {
+            for (int key = 0; key < count; key++) {
+                sessions.get(key).post('Q', "DROP TABLE IF EXISTS rates_" + key + "\0");
+            }
         }
         try (Connection rival = cluster.connect(0)) {
             cluster.pause(4);
             try {
-                for (int key = 100; key < 120; key++) {
-                    sessions.get(key - 100).post('Q', "DROP TABLE rates_" + key + "\0");
-                    run(rival, "SELECT pg_advisory_lock(" + key + ")");
+                for (int key = 0; key < count; key++) {
+                    run(rival, "SELECT pg_advisory_lock(7, " + key + ")");
+                    run(rival, "CREATE TABLE rates_" + key + " (n int)");
                 }
             } finally {
                 cluster.resume(4);
             }
             for (WireSession session : sessions) {
                 try (session) {
-                    assertThat(session.awaitReady()).startsWith("error");
+                    for (int round = 0; round < rounds; round++) {
+                        session.awaitReady();
+                    }
                 }
             }
         }
         assertThat(cluster.query(0, "SELECT count(*) FROM pg_tables WHERE tablename LIKE 'rates%'"))
-                .containsExactly("20");
+                .containsExactly(String.valueOf(count));
     }
 
     @Test

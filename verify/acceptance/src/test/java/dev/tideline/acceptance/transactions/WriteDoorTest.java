@@ -52,13 +52,15 @@ class WriteDoorTest {
 
     @Test
     void aKeyIsEnforcedAfterItsColumnWasRolledBackAndMadeAgain() throws IOException {
-        ok(one, "CREATE TABLE prices (sku int); INSERT INTO prices VALUES (1), (2)");
+        ok(
+                one,
+                "CREATE TABLE prices (sku int) PARTITION BY HASH (sku) PARTITIONS 1; INSERT INTO prices VALUES (1), (3)");
         String migrate =
-                "ALTER TABLE prices ADD region %s DEFAULT %s, ADD UNIQUE (sku, region); INSERT INTO prices VALUES (3)";
+                "ALTER TABLE prices ADD region %s DEFAULT %s, ADD UNIQUE (sku, region); INSERT INTO prices VALUES (2)";
         ok(one, "BEGIN; " + migrate.formatted("text", "'eu'") + "; SELECT * FROM prices; ROLLBACK");
         ok(one, "BEGIN; SAVEPOINT s; " + migrate.formatted("int", "1") + "; SELECT * FROM prices; ROLLBACK TO s");
         ok(one, migrate.formatted("text", "'EU'") + "; COMMIT");
-        assertThat(one.query("INSERT INTO prices VALUES (2, 'EU')")).isEqualTo("error 23505, I");
+        assertThat(one.query("INSERT INTO prices VALUES (3, 'EU')")).isEqualTo("error 23505, I");
     }
 
     @Test
