@@ -8,6 +8,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -33,7 +34,13 @@ record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids, 
     Tables redefine(Table table) {
         StoredTable stored = byId.get(table.id());
         Table old = stored.table();
-        return table.equals(old)
+        // Structs are equal whatever their fields.
+        boolean isSame = table.equals(old)
+                && IntStream.range(0, table.columns().size())
+                        .allMatch(at -> table.column(at)
+                                .type()
+                                .isDeclaredAs(old.column(at).type()));
+        return isSame
                 ? this
                 : new Tables(
                         byId.plus(

@@ -156,6 +156,16 @@ class DefinitionRacesTest {
     }
 
     @Test
+    void aColumnTakesOtherFieldsWithoutAConversion() throws SQLException {
+        cluster.execute(0, """
+                CREATE TABLE weighed (s STRUCT(kg decimal(5,1)), j jsonb);
+                INSERT INTO weighed VALUES ('{"kg": 5.26}', '{"kg": 5.26}')""");
+        assertThat(cluster.query(0, "SELECT (s).kg FROM weighed")).containsExactly("5.3");
+        cluster.execute(0, "ALTER TABLE weighed ALTER s TYPE STRUCT(kg decimal(5,2)), ALTER j TYPE STRUCT(kg text)");
+        assertThat(cluster.query(0, "SELECT (s).kg, (j).kg FROM weighed")).containsExactly("5.26|5.26");
+    }
+
+    @Test
     void aConversionIsNoUpdate() throws SQLException {
         cluster.execute(
                 0,
