@@ -424,7 +424,7 @@ public final class TimeText {
                 && OTHER_STYLE.matcher(text).lookingAt()) {
             return new SqlException(
                     SqlState.NOT_SUPPORTED,
-                    "The %s \"%s\" is not supported: dates in files and messages are read as YYYY-MM-DD"
+                    "The %s \"%s\" is not supported: dates in files, messages and definitions of earlier releases are read as YYYY-MM-DD"
                             .formatted(type, text));
         }
         return WORD.matcher(text).matches()

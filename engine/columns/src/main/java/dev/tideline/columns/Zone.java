@@ -109,21 +109,21 @@ public final class Zone {
         return zone.orElseThrow(() -> unknown(setting));
     }
 
-    /** A session's zone and style, from what {@link #saved} gave. */
+    /** A session's zone and style, from what {@link #saved} gave. Earlier releases saved no style, and read only ISO. */
     public static Zone ofSaved(String saved) {
-        return styled(saved, Zone::ofSetting);
+        return styled(saved, Zone::ofSetting, DateStyle.ONLY_ISO);
     }
 
     /** A session's zone and style, from what {@link #id} or {@link #styledId} gave. */
     public static Zone ofId(String id) {
-        return styled(id, Zone::named);
+        return styled(id, Zone::named, DateStyle.USUAL);
     }
 
-    private static Zone styled(String text, Function<String, Zone> plain) {
+    private static Zone styled(String text, Function<String, Zone> plain, DateStyle otherwise) {
         Matcher parts = WITH_STYLE.matcher(text);
         return parts.matches()
                 ? plain.apply(parts.group(1)).with(DateStyle.of(parts.group(2)))
-                : plain.apply(text).with(DateStyle.USUAL);
+                : plain.apply(text).with(otherwise);
     }
 
     /** The zone of AT TIME ZONE, where an abbreviation comes before a region of the same name. */
@@ -153,17 +153,13 @@ public final class Zone {
         return ABBREVIATIONS.containsKey(name) && REGION_NAMES.containsKey(name) && !isUtc ? REGION_MARK + name : name;
     }
 
-    /** Its name, and its style unless that is the usual one. The catalog stores this. */
+    /** Its name and its style. The catalog stores this. */
     public String saved() {
-        return style.equals(DateStyle.ONLY_ISO) ? name : name + styleSuffix();
+        return style.equals(DateStyle.ONLY_ISO) ? name : name + " in " + style;
     }
 
     public String styledId() {
-        return id() + styleSuffix();
-    }
-
-    private String styleSuffix() {
-        return style.equals(DateStyle.USUAL) ? "" : " in " + style;
+        return style.equals(DateStyle.USUAL) ? id() : id() + " in " + style;
     }
 
     public DateStyle style() {

@@ -110,7 +110,7 @@ public final class StoredViews {
         }
         view.timeZone()
                 .map(saved -> Zone.ofSaved(saved).style())
-                .filter(style -> !style.equals(DateStyle.USUAL))
+                .filter(style -> !style.equals(DateStyle.USUAL) && !style.equals(DateStyle.ONLY_ISO))
                 .ifPresent(style -> notes.add("its DateStyle is " + style));
         for (ViewSource source : view.sources()) {
             directory

@@ -23,7 +23,7 @@ public final class SessionZone {
 
     /** As {@link #inPrepared}, and a cast between a text and a date also keeps its author's DateStyle. */
     public static <T> T inView(Optional<Zone> writtenIn, Supplier<T> binding) {
-        DateStyle style = writtenIn.map(Zone::style).orElse(DateStyle.USUAL);
+        DateStyle style = writtenIn.map(Zone::style).orElse(DateStyle.ONLY_ISO);
         return during(get().with(style), () -> inPrepared(writtenIn, binding));
     }
 

@@ -32,6 +32,7 @@ final class StoredFeatures {
                 features.assertSource();
             }
             features.assertPlacesAndConversions();
+            features.assertNoMonthIsGuessed(revision);
             features.assertPoliciesAndRoles();
             features.assertKeysAndChecks();
             features.assertAuditTrail();
@@ -61,6 +62,15 @@ final class StoredFeatures {
                 .containsExactly("SRID=4326;POLYGON((0 0,2 0,2 2,0 2,0 0))|POINT(-1.5 53.75)");
         assertThat(rows("SELECT n + 1 FROM retyped")).containsExactly("8");
         assertFails("23502", () -> execute("INSERT INTO retyped VALUES (NULL)"));
+    }
+
+    private void assertNoMonthIsGuessed(int revision) throws SQLException {
+        assertThat(rows("SELECT day FROM dues WHERE due LIKE '2026%'")).containsExactly("2026-01-02");
+        if (revision >= 14) {
+            assertThat(rows("SELECT max(day) FROM dues")).containsExactly("2026-04-03");
+        } else {
+            assertFails("0A000", () -> rows("SELECT max(day) FROM dues"));
+        }
     }
 
     private void assertPoliciesAndRoles() throws SQLException {
