@@ -8,6 +8,8 @@ In short: `DEFAULT current_date` gave another day than under `COPY`.
 
 **Fix.** It uses `--time-zone`, or else asks for the user's zone with our own client, which names none.
 
+An independent model review of the fix found that it held two connections at once, against `CONNECTION LIMIT 1`, and that each default had always had a `now()` of its own. It now asks in turn, and in one transaction.
+
 **Cost.** One more login for a load.
 
 **Test.** `LoadCommandTest.defaultsAreWorkedOutInTheLoadsZoneOrElseTheUsers`.

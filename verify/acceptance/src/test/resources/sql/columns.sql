@@ -73,6 +73,9 @@ CREATE TABLE clocked_1 AS TABLE clocked_view
 CREATE TABLE clocked_2 (LIKE clocked_view)
 CREATE TABLE clocked_3 (n int, LIKE clocked_kept)
 CREATE TABLE clocked_5 AS TABLE clocked_kept
+CREATE TEMPORARY VIEW clocked_asking AS SELECT code, 'clocked'::regclass::text AS origin FROM clocked WHERE code = current_setting('app.depot', true)
+CREATE MATERIALIZED VIEW clocked_unfilled AS SELECT seen, pg_typeof(seen)::text AS kind FROM clocked WITH NO DATA
+CREATE TABLE clocked_6 (LIKE clocked_asking, LIKE clocked_unfilled)
 CREATE TABLE clocked_4 AS SELECT seen, seen AS other FROM clocked UNION ALL SELECT seen, localtimestamp FROM clocked
 SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relname ~ '^clocked_[0-9]$' AND attnum > 0
 INSERT INTO clocked_0 VALUES ('EUR', '2027-01-04 09:00:00.7', '2027-01-04 09:00:00.777Z', '09:00:00.77', '2027-01-04 09:00:00.7') RETURNING *

@@ -118,12 +118,15 @@ public final class Loader {
      */
     Map<String, String> defaults(String table, Optional<String> zone) throws SQLException, IOException {
         return persistently(url -> {
+            String zoneName = zone.isPresent() ? zone.get() : usersZone(url);
             try (Connection connection = Connections.open(url);
                     PreparedStatement listing = connection.prepareStatement(
                             "SELECT column_name FROM " + COLUMNS_OF_TABLE + " AND column_default IS NOT NULL");
                     PreparedStatement setZone = connection.prepareStatement("SELECT set_config('TimeZone', ?, false)");
                     PreparedStatement value = connection.prepareStatement("SELECT column_default_value(?, ?)::text")) {
-                setZone.setString(1, zone.isPresent() ? zone.get() : usersZone(url));
+                // In one transaction, now() is the same for every column.
+                connection.setAutoCommit(false);
+                setZone.setString(1, zoneName);
                 setZone.execute();
                 listing.setString(1, table);
                 value.setString(1, quoted(table));

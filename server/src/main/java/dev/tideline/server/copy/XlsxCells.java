@@ -25,8 +25,11 @@ final class XlsxCells {
     private static final int FIRST_TIME_STYLE = 2;
     private static final int FIRST_OWN_FORM = 164;
 
-    /** A quotient is printed with more, whatever its type. */
+    /** A quotient that has been stored as a decimal has more. */
     private static final int LARGEST_SCALE_OF_AMOUNTS = 16;
+
+    /** A NUMERIC declares none, and a root or a power is printed with more. */
+    private static final int LARGEST_SCALE_OF_NUMERIC_AMOUNTS = 8;
 
     private static final int MOST_DIGITS = 15;
     private static final int GREATEST_SCALE = 290;
@@ -137,7 +140,8 @@ final class XlsxCells {
         if (digits.precision() <= MOST_DIGITS || column.type().layout() == Type.Layout.DOUBLE) {
             return true;
         }
-        boolean isQuotient = digits.scale() > 0 && printed.scale() > LARGEST_SCALE_OF_AMOUNTS;
+        int largest = column.type().isNumeric() ? LARGEST_SCALE_OF_NUMERIC_AMOUNTS : LARGEST_SCALE_OF_AMOUNTS;
+        boolean isQuotient = digits.scale() > 0 && printed.scale() > largest;
         if (isQuotient) {
             rounded.add(column.name());
         }

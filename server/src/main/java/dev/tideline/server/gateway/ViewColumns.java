@@ -2,6 +2,8 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.session.Request;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
@@ -12,14 +14,19 @@ import java.util.Optional;
 
 /** A view records only its columns' types. Their lengths and precisions are those of what it reads today. */
 final class ViewColumns {
-    private static final Statement.CreateTableAs COPY =
-            (Statement.CreateTableAs) Statements.parse("CREATE TABLE copied AS TABLE v");
-
     private ViewColumns() {}
 
     /** Those of a table that is made from it. */
     static List<Column> declared(StoredView view, Planner planner, Request request, StatementSnapshot snapshot) {
+        RelationName name = RelationName.of(view.name());
+        var copy = (Statement.CreateTableAs) Statements.parse("CREATE TABLE copied AS TABLE %s.%s"
+                .formatted(QuotingFunctions.delimited(name.schema()), QuotingFunctions.delimited(name.name())));
+        Planner.Context context = snapshot.context(request);
+        if (view.materialization().isEmpty()) {
+            return planner.columns(copy, context);
+        }
+        // It may have no stored rows yet.
         Namespace.View query = snapshot.names().queryOf(view);
-        return planner.columns(COPY, snapshot.context(request).within(_ -> Optional.of(query)));
+        return planner.columns(copy, context.within(_ -> Optional.of(query)));
     }
 }

@@ -29,7 +29,7 @@ public final class MessageRows {
     private final List<FieldReader> fields;
     private final JsonMembers members;
 
-    /** A key may have at its top what the value has deeper down. */
+    /** A key may have, under the column's name, what the value has deeper down. */
     private final JsonMembers flatMembers;
 
     private final boolean readsJson;
@@ -40,8 +40,7 @@ public final class MessageRows {
         this.fields = fields;
         this.members = new JsonMembers(fields.stream().map(FieldReader::origin).toList());
         this.flatMembers = new JsonMembers(fields.stream()
-                .map(field -> field.origin().path())
-                .map(path -> new Origin(Part.PATH, path.isEmpty() ? path : List.of(path.getLast()), 0))
+                .map(field -> new Origin(Part.NAMED, List.of(field.column().name()), 0))
                 .toList());
         this.readsJson =
                 fields.stream().anyMatch(field -> !field.origin().path().isEmpty());

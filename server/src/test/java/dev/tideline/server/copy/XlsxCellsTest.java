@@ -14,6 +14,8 @@ class XlsxCellsTest {
         "12345678901.123456, true",
         "1234567890123.45, false",
         "1.333333333333333333, false",
+        "1.414213562373095, false",
+        "22026.465794806717, false",
         "1234567890123456.500000000000000000, false"
     })
     void aLongNumericIsTextUnlessItHasAQuotientsDigits(String value, boolean isText) {

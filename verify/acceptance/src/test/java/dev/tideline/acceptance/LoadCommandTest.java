@@ -85,6 +85,8 @@ class LoadCommandTest extends SharedCluster {
                                 0,
                                 "SELECT round(extract(epoch FROM clock - (at AT TIME ZONE 'UTC')) / 3600) FROM zoned ORDER BY n"))
                 .containsExactly("14", "9", "-5", "14");
+        assertThat(CLUSTER.query(0, "SELECT clock = at AT TIME ZONE 'Asia/Tokyo' FROM zoned WHERE n = 1"))
+                .containsExactly("t");
     }
 
     @Test

@@ -298,12 +298,18 @@ class KafkaSourceTest {
     @Test
     void aKeyMayHaveAtItsTopWhatTheValueNests() throws Exception {
         rig.brokers.createTopic("nested", 1);
-        rig.send("nested", "{'id': 1}=>{'after': {'id': 1}}", "{'id': 2}=>{'after': {'id': 2}}", "{'id': 1}=>");
+        rig.send(
+                "nested",
+                "{'parcel': 1}=>{'after': {'id': 1}}",
+                "{'parcel': 2}=>{'after': {'id': 2}}",
+                "{'id': 2, 'parcel': 1}=>",
+                "{'id': 2}=>");
         rig.run("""
                 CREATE TABLE nested (parcel INT PRIMARY KEY);
                 CREATE SOURCE nested FROM CONNECTION kafka TOPIC 'nested' INTO nested (parcel FROM 'after' -> 'id')
                     ON TOMBSTONE DELETE REJECTS INTO nested_rejects""");
-        rig.awaitMessages("nested", 3);
+        rig.awaitMessages("nested", 4);
+        assertThat(rig.rows("SELECT message_offset FROM nested_rejects")).containsExactly("3");
         assertThat(rig.rows("TABLE nested")).containsExactly("2");
     }
 

@@ -44,8 +44,14 @@ final class StoredFeatures {
         assertThat(rows("SELECT code, stage FROM crates ORDER BY stage DESC"))
                 .containsExactly("c   |delivered", "b   |moving", "a   |booked");
         assertFails("22P02", () -> execute("INSERT INTO crates VALUES ('d', 'lost')"));
-        assertFails("22001", () -> execute("INSERT INTO crates VALUES ('longer')"));
-        assertFails("23505", () -> execute("INSERT INTO crates VALUES ('a ')"));
+        assertFails("22001", () -> execute("INSERT INTO crates VALUES ('longer', 'booked')"));
+        assertFails("23505", () -> execute("INSERT INTO crates VALUES ('a ', 'booked')"));
+        assertFails("23502", () -> execute("INSERT INTO crates VALUES ('d')"));
+        assertThat(rows("INSERT INTO crates VALUES ('c', 'moving') ON CONFLICT (code) DO UPDATE"
+                        + " SET stage = excluded.stage RETURNING code, stage"))
+                .containsExactly("c   |moving");
+        assertThat(rows("SELECT n + 1 FROM converted")).containsExactly("8");
+        assertFails("23502", () -> execute("INSERT INTO converted VALUES (NULL)"));
         assertThat(rows("SELECT code, net(100) FROM heavier(10)")).containsExactly("b|90.0");
         assertThat(rows("SELECT (detail).kg * 2, (detail).route.due + 1 FROM crates WHERE code = 'a'"))
                 .containsExactly("25.0|2026-03-05");
