@@ -175,11 +175,10 @@ public record Users(
     }
 
     private boolean isGroup(long grantee) {
-        return Grantees.isFixed(grantee)
-                || find(grantee)
-                        .filter(user -> user.verifier().isEmpty()
-                                && user.attributes().person().isEmpty())
-                        .isPresent();
+        return find(grantee)
+                .filter(user -> user.verifier().isPresent()
+                        || user.attributes().person().isPresent())
+                .isEmpty();
     }
 
     /** The ids of these users, and of the members of those that are groups, at any depth. */
