@@ -12,6 +12,6 @@ In short: two more ways for a subquery to take over a name of the policy's own r
 
 **Fix.** The schema is ignored only if no table in reach has it. A stored text sees just the columns that a view had.
 
-**Test.** `RestoredDefinitionsTest` draws both.
+**Test.** `policies.sql`, beside PostgreSQL.
 
 **Cost.** None.

@@ -266,3 +266,18 @@ MERGE INTO public.ranged t USING (VALUES (1, 20), (4, 4)) AS s (id, d) ON s.id =
 TABLE public.ranged
 RESET ROLE
 TABLE public.inbox
+
+-- A subquery takes over no name of the policy's own row
+CREATE TABLE public.parcels AS SELECT 'north' AS region UNION SELECT 'south'
+CREATE VIEW public.mine AS SELECT 'north' AS area
+GRANT SELECT ON public.parcels, public.mine TO ada
+ALTER TABLE public.parcels ENABLE ROW LEVEL SECURITY
+CREATE POLICY listed ON public.parcels USING (EXISTS (SELECT 1 FROM public.mine WHERE area = region))
+CREATE OR REPLACE VIEW public.mine AS SELECT 'north' AS area, 'north' AS region
+SET ROLE ada
+TABLE public.parcels
+RESET ROLE
+ALTER POLICY listed ON public.parcels USING (EXISTS (SELECT 1 FROM public.mine parcels WHERE parcels.region = public.parcels.region))
+SET ROLE ada
+TABLE public.parcels
+RESET ROLE
