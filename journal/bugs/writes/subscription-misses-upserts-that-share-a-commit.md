@@ -14,6 +14,6 @@ In short: a group of transactions wrote only each key's last version.
 
 **Test.** `WriteDoorTest.aSubscriptionHearsEveryUpsertOfOneRow`.
 
-**Cost.** Transactions that upsert one key take a commit each. Those of other keys go on sharing, and overtake them.
+**Cost.** Transactions that upsert one key take a commit each: 16 clients of one key made 68 a second, down from 444, on five nodes that shared four busy cores, in one run. With a key each they made 458, against 478. Those of other keys go on sharing, and overtake them.
 
 **Wrong guess.** Listing the replaced versions among the commit's insertions would keep the sharing. But a file that its own commit strikes off is listed in no snapshot, so nothing would keep it for a subscription that is behind.

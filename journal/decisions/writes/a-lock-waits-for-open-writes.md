@@ -27,7 +27,7 @@ The commit itself releases such a lock. Losing it is harmless, so it may lapse, 
 The lock that a losing statement takes by itself does not wait for these, or two large loads would deadlock over it.
 
 ## Costs
-- One more entry in the log for each table that a block corrects, and a second if it rolls back. Such a block's commit shares no entry with others.
+- One more entry in the log for each table that a block corrects, and a second if it rolls back. Such a block's commit shares no entry with others. One client's `BEGIN; UPDATE; COMMIT` ran 23 times a second, down from 30, on five nodes that shared four busy cores, in one run.
 - The first `LOCK TABLE` in an hour that writes can fail a block that is only inserting.
 - A write still does not wait for a lock on a table that it only reads, as it would for PostgreSQL's `ACCESS EXCLUSIVE`.
 
