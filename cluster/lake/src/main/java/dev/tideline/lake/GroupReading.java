@@ -88,8 +88,10 @@ final class GroupReading {
                 requireNonNull(group.getColumns()).getFirst().getMeta_data(), "a column is not described"));
     }
 
+    /** A bare NUMERIC keeps every digit as it is. */
     static Column unrounded(Column column) {
-        return column.type().isDecimal() || column.type().element().equals(Type.DATE)
+        return column.type().kind() == Type.Kind.DECIMAL
+                        || column.type().element().equals(Type.DATE)
                 ? column.withoutRounding()
                 : column;
     }

@@ -84,6 +84,18 @@ class ParquetFolderTest {
     }
 
     @Test
+    void aBareNumericKeepsEveryDigit() throws Exception {
+        write(
+                "bare/rate=0.125/a.parquet",
+                "SELECT 1.25::DECIMAL(10,2) AS fixed, '0.000123' AS spelled UNION ALL SELECT 3, '7'");
+        run("CREATE FOREIGN TABLE bare (fixed NUMERIC, spelled NUMERIC, rate NUMERIC) FROM PARQUET '@/bare'");
+        assertThat(cluster.query(0, "SELECT * FROM bare ORDER BY 1"))
+                .containsExactly("1.25|0.000123|0.125", "3|7|0.125");
+        assertThat(cluster.query(0, "SELECT spelled FROM bare WHERE fixed BETWEEN 1.2 AND 1.3 AND rate > 0.1"))
+                .containsExactly("0.000123");
+    }
+
+    @Test
     void onlyALogStopsAPartitionInABucket(@TempDir Path folder) throws Exception {
         try (S3Server s3 = new S3Server(folder)) {
             ObjectStore store = withPartition(s3, "logs");
