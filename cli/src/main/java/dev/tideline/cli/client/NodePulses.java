@@ -69,7 +69,7 @@ public final class NodePulses implements AutoCloseable {
         private void listen() throws InterruptedException {
             askedNanos = askedNanos == NEVER ? System.nanoTime() : askedNanos;
             try (WireConnection node =
-                    new WireConnection(url, StreamingClient.BRIEFLY, Map.of(Memento.EXTENSION, "on"))) {
+                    new WireConnection(url, StreamingClient.BRIEFLY, Map.of(Memento.EXTENSION, Memento.PULSE))) {
                 connection = node;
                 node.whenQuiet(StreamingClient.BRIEFLY, () -> {
                     throw new SocketTimeoutException();

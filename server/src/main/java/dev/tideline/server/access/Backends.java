@@ -54,11 +54,15 @@ public final class Backends {
         Inquiry(int pid, boolean terminates, long userId, boolean byAdmin) {
             this(pid, terminates, userId, byAdmin, List.of());
         }
+
+        boolean isForLimits() {
+            return !sharing.isEmpty();
+        }
     }
 
     private record Found(List<Backend> backends) {}
 
-    private record Open(Supplier<Backend> current, Runnable cancel, Runnable hangUp) {
+    private record Open(Supplier<Backend> current, Runnable cancel, Runnable hangUp, boolean isSession) {
         Backend backend() {
             return current.get();
         }
@@ -84,6 +88,7 @@ public final class Backends {
     /** Gives the connection its number, which it keeps until {@link #remove}. Both actions may be run by any thread. */
     public int add(
             Account account,
+            boolean isSession,
             Supplier<String> application,
             Supplier<SessionActivity> activity,
             Runnable cancel,
@@ -105,7 +110,8 @@ public final class Backends {
                                                     .withoutValuesOlderThan(ErasureBound.of(catalog.local())
                                                             .ofQueryTexts())),
                                     cancel,
-                                    hangUp))
+                                    hangUp,
+                                    isSession))
                     == null) {
                 return pid;
             }
@@ -203,6 +209,7 @@ public final class Backends {
     private List<Backend> answer(Inquiry inquiry) {
         Set<Long> sharing = catalog.local().users().within(inquiry.sharing());
         List<Open> found = (inquiry.pid() == 0 ? open.values().stream() : Stream.ofNullable(open.get(inquiry.pid())))
+                .filter(connection -> connection.isSession() || !inquiry.isForLimits())
                 .filter(connection -> inquiry.byAdmin()
                         || connection.backend().userId() == inquiry.userId()
                         || sharing.contains(connection.backend().userId()))

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -44,10 +45,32 @@ final class TemporarySchemas {
         String schema =
                 TemporarySchemaNames.draw(catalog.self(), catalog.local().version());
         leased.add(schema);
-        return new TemporarySchema.Lease(schema, () -> {
+        return new TemporarySchema.Lease(schema, new Emptiness(schema), () -> {
             leased.remove(schema);
             released.release();
         });
+    }
+
+    /** This node's copy holds all that a session has saved or seen. One that others emptied has lost something. For one thread. */
+    private final class Emptiness implements BooleanSupplier {
+        private final String schema;
+        private long version = -1;
+        private boolean isEmpty;
+
+        Emptiness(String schema) {
+            this.schema = schema;
+        }
+
+        @Override
+        public boolean getAsBoolean() {
+            CatalogState state = catalog.local();
+            if (state.version() != version) {
+                version = state.version();
+                isEmpty = !TemporarySchemaNames.isLost(schema, state)
+                        && state.directory().relationsIn(schema).isEmpty();
+            }
+            return isEmpty;
+        }
     }
 
     /** It also looks when nothing was released, since a commit whose outcome was unknown can land after its session. */

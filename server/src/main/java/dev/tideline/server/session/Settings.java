@@ -216,9 +216,12 @@ public final class Settings {
         return temporarySchema.name().isEmpty() && locks.isEmpty();
     }
 
-    /** Whether it would also write as this one does, so that the whole session could go on there. */
+    /** Whether, outside a block, it would read and write as this one does, so that the whole session could go on there. */
     public boolean mayGoOnElsewhere() {
-        return mayLeaveThisNode() && !startedWithLoadId && loadId.text().isEmpty();
+        return temporarySchema.holdsNothing()
+                && locks.isEmpty()
+                && !startedWithLoadId
+                && loadId.text().isEmpty();
     }
 
     /** The label of each setting that is not at its default, and then its value. */

@@ -29,12 +29,12 @@ import org.slf4j.LoggerFactory;
 /** One client after its handshake: the simple and the extended query protocol. */
 final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
-    private static final int MOST_MEMENTO_BYTES = 1 << 20;
 
     private final MessageReader in;
     private final MessageWriter out;
     private final Replies replies;
     private final Optional<Mementos> mementos;
+    private final boolean isPulse;
     private final Session session;
     private final StatementsAndPortals named;
     private final PortalExecutor executor;
@@ -59,6 +59,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             ConnectionMemory memory) {
         this.in = in;
         this.out = out;
+        this.isPulse = Memento.PULSE.equals(startup.get(Memento.EXTENSION));
         boolean resumes = startup.remove(Memento.EXTENSION) != null;
         this.mementos = resumes ? Optional.of(new Mementos(out, database)) : Optional.empty();
         this.replies = new Replies(in, out, this::timeZone, this::shownPid, resumes);
@@ -79,6 +80,10 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     void identify(int backendPid) {
         pid = backendPid;
         session.settings().identify(pid);
+    }
+
+    boolean isPulse() {
+        return isPulse;
     }
 
     Session session() {
@@ -115,6 +120,9 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private void answerAll(BusyClients turnstile) throws IOException {
         sendReady();
         for (WireMessage message = nextMessage(); message.type() != 'X'; message = nextMessage()) {
+            if (isPulse && message.type() != 'S') {
+                throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a pulse may send only Sync");
+            }
             if (message.type() == Memento.TYPE
                     && idle
                     && session.status() == Session.Status.IDLE
@@ -148,7 +156,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
 
     /** A session that lacks any of what its client relies on must not go on, so an error here ends the connection. */
     private void restore(WireMessage message) {
-        if (message.length() > MOST_MEMENTO_BYTES) {
+        if (message.length() > Mementos.MOST_BYTES) {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "A prepared statement is too long to be carried over.");
         }
         try {

@@ -17,6 +17,9 @@ public sealed interface Memento {
     /** A start-up parameter. A server that does not know it says so, and sends none. */
     String EXTENSION = "_pq_.tideline_resume";
 
+    /** Its value for a connection that only asks how the node is. That may send nothing but Sync, and counts as no session. */
+    String PULSE = "pulse";
+
     /** The message's type, in both directions. */
     char TYPE = 'm';
 

@@ -3,16 +3,22 @@ package dev.tideline.server.wire;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Settings;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one client's {@link Memento}s up to date. Only the session's thread uses it. */
 final class Mementos {
+    /** A node takes none back that is longer. */
+    static final int MOST_BYTES = 1 << 20;
+
     private record Told(Prepared prepared, int revision) {}
 
     private final MessageWriter out;
     private final Database database;
     private final Map<String, Told> statements = new HashMap<>();
+    private final Set<String> tooLong = new HashSet<>();
     private Memento.@Nullable NodeNews node;
     private Memento.@Nullable SessionState session;
 
@@ -41,16 +47,10 @@ final class Mementos {
             node = nodeNow;
             nodeNow.write(out);
         }
-        var sessionNow =
-                new Memento.SessionState(settings.carried(), !settings.mayGoOnElsewhere(), settings.takenLoadId());
-        if (!sessionNow.equals(session)) {
-            session = sessionNow;
-            sessionNow.write(out);
-        }
         prepared.forEach((name, statement) -> {
             Told now = new Told(statement, statement.revision());
             if (!now.equals(statements.put(name, now))) {
-                statement.memento(name).write(out);
+                send(name, statement);
             }
         });
         if (statements.size() > prepared.size()) {
@@ -58,6 +58,25 @@ final class Mementos {
                     .filter(name -> !prepared.containsKey(name))
                     .forEach(name -> new Memento.StatementGone(name).write(out));
             statements.keySet().retainAll(prepared.keySet());
+            tooLong.retainAll(prepared.keySet());
+        }
+        // Drivers parse the unnamed statement anew for each use. One that does not is told that there is none.
+        boolean isTied = !settings.mayGoOnElsewhere() || tooLong.stream().anyMatch(name -> !name.isEmpty());
+        var sessionNow = new Memento.SessionState(settings.carried(), isTied, settings.takenLoadId());
+        if (!sessionNow.equals(session)) {
+            session = sessionNow;
+            sessionNow.write(out);
+        }
+    }
+
+    private void send(String name, Prepared statement) {
+        WireMessage kept = statement.memento(name).message();
+        if (kept.length() > MOST_BYTES) {
+            tooLong.add(name);
+            new Memento.StatementGone(name).write(out);
+        } else {
+            tooLong.remove(name);
+            out.begin(kept.type()).bytes(kept.body()).end();
         }
     }
 }

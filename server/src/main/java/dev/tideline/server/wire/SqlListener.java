@@ -293,6 +293,7 @@ public final class SqlListener implements AutoCloseable {
             int pid = database.backends()
                     .add(
                             account,
+                            !connectionHandler.isPulse(),
                             session::applicationName,
                             session::activity,
                             session.interruption()::cancel,
@@ -301,7 +302,9 @@ public final class SqlListener implements AutoCloseable {
             long key = (long) pid << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
             try {
                 connectionHandler.identify(pid);
-                requireRoomFor(account, database);
+                if (!connectionHandler.isPulse()) {
+                    requireRoomFor(account, database);
+                }
                 sessionsByKey.put(key, session);
                 streams.out().begin('K').int64(key).end();
                 connectionHandler.run(turnstile);

@@ -309,6 +309,34 @@ class LostGatewayTest {
     }
 
     @Test
+    void aSessionWhoseTemporaryTablesAreGoneGoesOn() throws SQLException {
+        for (String past : List.of(
+                "CREATE TEMPORARY TABLE few (k INTEGER); DROP TABLE few",
+                "BEGIN; CREATE TEMPORARY TABLE few (k INTEGER); ROLLBACK")) {
+            try (Connection connection = throughProxy()) {
+                execute(connection, past);
+                CUT.after(3, () -> {});
+                assertThat(TestCluster.query(connection, "SELECT k FROM few")).hasSize(FEW);
+                assertThat(CUT.cancel()).isTrue();
+                execute(connection, past);
+                execute(connection, "CREATE TEMPORARY VIEW few AS SELECT 1 AS k");
+                CUT.after(0, () -> {});
+                assertFails("08006", () -> TestCluster.query(connection, "SELECT k FROM few"));
+            }
+        }
+    }
+
+    @Test
+    void soDoesOneWhoseLastStatementWasLong() throws SQLException {
+        try (Connection connection = throughProxy()) {
+            execute(connection, "SELECT length('" + "x".repeat(1_200_000) + "')");
+            CUT.after(3, () -> {});
+            assertThat(TestCluster.query(connection, "SELECT k FROM few")).hasSize(FEW);
+            assertThat(CUT.cancel()).isTrue();
+        }
+    }
+
+    @Test
     void queriesThatShareATransactionAreNotSplitBetweenNodes() throws SQLException {
         try (RoamingClient client = new RoamingClient(relayUrls())) {
             CUT.after(4, () -> {});
@@ -430,6 +458,23 @@ class LostGatewayTest {
             CLUSTER.resume(2);
         }
         ResumedReads.of("old", MANY).getFirst().check().accept(rows);
+    }
+
+    @Test
+    void aPulseRunsNothing() throws IOException {
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), CLUSTER.local().sqlPort(0))) {
+            MessageReader in = new MessageReader(socket);
+            MessageWriter out = new MessageWriter(socket.getOutputStream());
+            out.beginUntyped().int32(3 << 16).string("user").string("tideline");
+            out.string(Memento.EXTENSION).string("pulse").int8(0).end().flush();
+            out.begin('S').end().flush();
+            for (int ready = 0; ready < 2; ) {
+                ready += in.next().type() == 'Z' ? 1 : 0;
+            }
+            out.begin('Q').string("SELECT 1").end().flush();
+            assertThat(new String(in.next().body(), UTF_8)).contains("08P01");
+        }
     }
 
     /** The reply to a query on a new connection that has brought a memento, and has no settings. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.RoamingClient;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -468,6 +469,23 @@ class PoliciesOnAClusterTest {
         cluster.execute(0, "ALTER ROLE tom SET max_statement_timeout = '1h'");
         assertThat(cluster.query(0, "SELECT max_statement_timeout_ms FROM system.limits WHERE user_name = 'tom'"))
                 .containsExactly("3600000");
+    }
+
+    @Test
+    void aClientsWatchOnANodeIsNoSession() throws Exception {
+        cluster.execute(0, "CREATE USER watched PASSWORD 'x' CONNECTION LIMIT 2 IN ROLE reader");
+        try (RoamingClient client = new RoamingClient(List.of(url("watched", 0)))) {
+            String count = "SELECT count(*) FROM system.connections WHERE user_name = 'watched'";
+            while (!cluster.query(0, count).equals(List.of("2"))) {
+                client.run("SELECT 1", _ -> {});
+            }
+            try (Connection second = as("watched", 1)) {
+                assertThat(TestCluster.query(second, "SELECT 1")).containsExactly("1");
+                assertFails("53300", () -> as("watched", 2).close());
+            }
+        } finally {
+            cluster.execute(0, "DROP USER watched");
+        }
     }
 
     @Test
