@@ -3,13 +3,18 @@ package dev.tideline.server.source;
 import dev.tideline.catalog.state.TopicOffsets;
 import dev.tideline.catalog.state.TopicOffsets.Position;
 import dev.tideline.catalog.state.TransactionStep.Advance.Move;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.kafka.KafkaMessage;
 import dev.tideline.server.kafka.TopicClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** What a reader has polled and not yet saved, in order, and the offsets from which that goes on. For one thread. */
 final class PendingMessages {
@@ -46,6 +51,28 @@ final class PendingMessages {
     /** The first offset that is not saved. */
     long next(int partition) {
         return saved.getOrDefault(partition, first.of(partition).offset());
+    }
+
+    /** For a poll that found no room. Takes where the partitions end, and is empty if none is known to have more. */
+    Optional<SqlException> unfetched(String source, Map<Integer, Long> ends) {
+        List<Integer> behind = ends.keySet().stream()
+                .filter(partition -> next(partition) < ends.get(partition))
+                .sorted()
+                .toList();
+        if (behind.isEmpty()) {
+            return Optional.empty();
+        }
+        int partition = behind.getFirst();
+        return Optional.of(new SqlException(
+                SqlState.RESOURCE_LIMIT,
+                ("The node finds no room to fetch more. If this lasts, the batch of messages at %s is too large for it. "
+                                + "To go on without a message, use ALTER SOURCE %s SKIP PARTITION %s.")
+                        .formatted(
+                                behind.stream()
+                                        .map(each -> "offset %d of partition %d".formatted(next(each), each))
+                                        .collect(Collectors.joining(" or ")),
+                                QuotingFunctions.name(source),
+                                behind.size() == 1 ? partition + " TO " + (next(partition) + 1) : "... TO ...")));
     }
 
     /** Even with no messages, it may have passed the markers of Kafka's transactions. */

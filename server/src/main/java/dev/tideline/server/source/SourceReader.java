@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.KafkaConnection;
 import dev.tideline.catalog.state.KafkaSource;
 import dev.tideline.catalog.state.TopicOffsets;
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Errors;
@@ -137,7 +138,7 @@ final class SourceReader {
             while (!isStopped) {
                 beatNanos = System.nanoTime();
                 topic.follow(saved, this::isOwn);
-                pending.add(topic.poll(POLL, saved));
+                poll(topic, saved, pending);
                 if (pending.isFull(readersOnNode.getAsInt())
                         || System.nanoTime() - savedNanos >= COMMIT_EVERY.toNanos()) {
                     ends.putAll(topic.knownEnds());
@@ -155,6 +156,19 @@ final class SourceReader {
                 }
             }
         }
+    }
+
+    /** The client does not say which message it found no room for, so all before it is saved, and then each candidate is named. */
+    private void poll(TopicClient topic, TopicOffsets saved, PendingMessages pending) throws IOException {
+        TopicClient.Polled polled;
+        try {
+            polled = topic.poll(POLL, saved);
+        } catch (OutOfMemoryError failure) {
+            SqlException shortage = Heap.survive(failure);
+            saveAll(pending, topic);
+            throw pending.unfetched(source.name(), ends).orElse(shortage);
+        }
+        pending.add(polled);
     }
 
     /** At a bad message it tries that one again and again, so that no later one of any partition gets ahead meanwhile. */
