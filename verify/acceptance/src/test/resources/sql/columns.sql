@@ -81,3 +81,11 @@ SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN
 INSERT INTO clocked_0 VALUES ('EUR', '2027-01-04 09:00:00.7', '2027-01-04 09:00:00.777Z', '09:00:00.77', '2027-01-04 09:00:00.7') RETURNING *
 INSERT INTO clocked_2 VALUES ('EUR', '2027-01-04 09:00:00.7') RETURNING *
 INSERT INTO clocked_2 VALUES ('EURO')
+CREATE TABLE stamped (seen timestamp(0), at time(1), code varchar(3), fare numeric(6,2), n int)
+CREATE TABLE stamped_1 AS SELECT nullif(seen, '2027-01-01') AS seen, nullif(at, at) AS at, nullif(code, '') AS code, nullif(fare, 0) AS fare, CASE WHEN n > 0 THEN seen END AS chosen FROM stamped
+CREATE TABLE stamped_2 AS SELECT seen, at, code, fare FROM stamped GROUP BY ROLLUP (seen, at, code, fare)
+CREATE TABLE stamped_3 AS SELECT seen, code FROM stamped GROUP BY GROUPING SETS ((seen), (code))
+CREATE TABLE stamped_4 AS SELECT seen FROM stamped GROUP BY CUBE (seen) UNION ALL SELECT localtimestamp
+SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relname ~ '^stamped_[0-9]$' AND attnum > 0
+INSERT INTO stamped_1 VALUES ('2027-01-04 09:00:00.7', '09:00:00.77', 'EURO', 1.256, '2027-01-04 09:00:00.7') RETURNING *
+INSERT INTO stamped_2 VALUES ('2027-01-04 09:00:00.7', '09:00:00.77', 'EUR', 1.256) RETURNING *

@@ -147,7 +147,7 @@ final class GroupBy {
             values.add(
                     set.contains(key)
                             ? groups.values().get(present.indexOf(key))
-                            : new Literal(null, keys.get(key).type()));
+                            : scope.binding().library().absent(keys.get(key).type()));
         }
         values.addAll(groups.values().subList(present.size(), present.size() + measures.size()));
         groupingCalls.forEach(arguments -> values.add(new Literal(absent(arguments, set), Type.INTEGER)));
@@ -201,7 +201,7 @@ final class GroupBy {
                     Conditions.choose(
                             masked.get(key),
                             keyed.values().get(key),
-                            new Literal(null, keys.get(key).type())));
+                            scope.binding().library().absent(keys.get(key).type())));
         }
         Relation.With groups = Aggregation.byValue(
                 keyed.relation().join(JoinKind.INNER, described, Expression.TRUE), masked, measures);

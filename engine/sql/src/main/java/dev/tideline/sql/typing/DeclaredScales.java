@@ -35,12 +35,14 @@ public final class DeclaredScales {
      *
      * @param longest as a column has it
      * @param isLeast it is open as a user's aggregate, but a scalar subquery takes the value of its one row in this way
+     * @param isAbsent it is a NULL that the query did not write, which leaves its neighbours as they are declared
      */
-    private record Scale(boolean isDeclared, int longest, boolean isLeast) {
-        static final Scale OPEN = new Scale(false, 0, false);
+    private record Scale(boolean isDeclared, int longest, boolean isLeast, boolean isAbsent) {
+        static final Scale OPEN = new Scale(false, 0, false, false);
+        static final Scale ABSENT = new Scale(false, 0, false, true);
 
         static Scale declared(int longest) {
-            return new Scale(true, longest, false);
+            return new Scale(true, longest, false, false);
         }
     }
 
@@ -73,6 +75,13 @@ public final class DeclaredScales {
                     && call.type().element().kind() == Type.Kind.DECIMAL;
             return choosesDecimal && !(folded instanceof Literal) ? expression : folded;
         };
+    }
+
+    /** Notes a NULL that stands in for a value, as in NULLIF and ROLLUP. One that the query writes declares nothing. */
+    void noteAbsent(Literal absent) {
+        if (marksAllCasts) {
+            constants.put(absent, Scale.ABSENT);
+        }
     }
 
     /** The result of a cast that the query asks for. One that changes no value still takes away what was declared of it. */
@@ -211,7 +220,7 @@ public final class DeclaredScales {
         }
         Scale argument = input.get(call.arguments().getFirst());
         if (call.function() == BuiltIn.MIN) {
-            return new Scale(false, argument.longest(), true);
+            return new Scale(false, argument.longest(), true, false);
         }
         return call.function() == BuiltIn.SINGLE_VALUE ? argument : Scale.OPEN;
     }
@@ -247,7 +256,8 @@ public final class DeclaredScales {
     }
 
     private static Scale common(Stream<Scale> scales) {
-        return scales.reduce((one, other) -> one.equals(other) ? one : Scale.OPEN)
+        return scales.filter(scale -> !scale.isAbsent())
+                .reduce((one, other) -> one.equals(other) ? one : Scale.OPEN)
                 .filter(Scale::isDeclared)
                 .orElse(Scale.OPEN);
     }

@@ -62,6 +62,13 @@ public final class Library {
         return scales;
     }
 
+    /** A NULL in the place of a value, whose column stays as that value's was declared. */
+    public Literal absent(Type type) {
+        Literal absent = new Literal(null, type);
+        scales.ifPresent(declared -> declared.noteAbsent(absent));
+        return absent;
+    }
+
     /** A cast that the statement asks for. */
     public TypedExpression cast(TypedExpression term, TypeName name) {
 
@@ -221,7 +228,7 @@ public final class Library {
                 Expressions.test(Function.LESS, time.value(), new Literal(InfiniteTimes.of(type), type)))));
     }
 
-    private static TypedExpression nullIf(TypedExpression value, TypedExpression other) {
+    private TypedExpression nullIf(TypedExpression value, TypedExpression other) {
         Expression result = value instanceof TypedExpression.Untyped
                 ? Coercions.unify(List.of(value, other), "NULLIF").getFirst()
                 : value.value();
@@ -235,7 +242,9 @@ public final class Library {
             result = Coercions.unify(List.of(value, other), "NULLIF").getFirst();
         }
         Expression same = Conditions.compare(Function.EQUAL, value, other);
-        return TypedExpression.of(Conditions.choose(same, new Literal(null, result.type()), result));
+        // PostgreSQL compares a VARCHAR(n) as a TEXT, and gives it back as one.
+        Literal nothing = result.type().equals(Type.TEXT) ? new Literal(null, Type.TEXT) : absent(result.type());
+        return TypedExpression.of(Conditions.choose(same, nothing, result));
     }
 
     /** A value without a type is rounded to digits as a decimal, unless only a double can hold it. */
