@@ -249,6 +249,22 @@ public final class Planner {
                         table)));
     }
 
+    /** The WHERE of a COPY, over a whole row of its table. */
+    public Expression filterOf(Namespace.Default where, Table table, Context context) {
+        return DeepStack.call(() -> SessionZone.during(
+                context.timeZone(),
+                () -> RowFormulas.filter(
+                        binding(
+                                context,
+                                _ -> new TypedExpression.Untyped(null),
+                                Binding.Purpose.PLAN,
+                                Optional.empty(),
+                                NaturalOrders.ignored()),
+                        where,
+                        table,
+                        tree -> resolved(tree, resolver(tree, context)))));
+    }
+
     /** The types that a CHECK's quoted constants take, by where each ends in its text. It stops at the first error of type. */
     public Map<Integer, Type> typesOfConstants(Namespace.Default check, Table table, Context context) {
         Map<Integer, Type> types = new HashMap<>();
@@ -451,10 +467,12 @@ public final class Planner {
     }
 
     private static Optional<TreeCopy> resolver(Statement.Query query, Context context) {
+        return resolver(query.tree(), context);
+    }
+
+    private static Optional<TreeCopy> resolver(QueryNode tree, Context context) {
         return UserAggregates.inStatement(
-                query.tree(),
-                context.names(),
-                name -> context.aggregates().apply(name).isPresent());
+                tree, context.names(), name -> context.aggregates().apply(name).isPresent());
     }
 
     private static QueryNode resolved(Statement.Query query, Context context) {
@@ -491,10 +509,11 @@ public final class Planner {
         QueryNode parts = resolved(insert.parts().tree(), resolver);
         QueryNode source = resolved(insert.source().tree(), resolver);
         Optional<OnConflict> onConflict = insert.onConflict().map(clause -> resolved(clause, resolver));
+        List<SelectItem> returning = resolved(insert.returning(), resolver);
         AtomicReference<UpsertBinder.Upsert> last = new AtomicReference<>();
         java.util.function.Function<Binding, Plan> bind = binding -> {
             UpsertBinder.Upsert upsert = new UpsertBinder(binding, parts, insert.table(), onConflict)
-                    .bind(source, insert.columns(), insert.returning());
+                    .bind(source, insert.columns(), returning);
             last.set(upsert);
             return upsert.rows();
         };

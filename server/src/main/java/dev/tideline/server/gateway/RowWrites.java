@@ -221,7 +221,7 @@ final class RowWrites {
                         .toList(),
                 List.of());
         Optional<Expression> condition = copy.condition()
-                .map(text -> planner.conditionOf(
+                .map(text -> planner.filterOf(
                         new Namespace.Default(text, write.caller().settings().timeZone()),
                         table,
                         write.view().context(request)));

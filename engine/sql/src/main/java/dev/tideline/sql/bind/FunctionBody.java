@@ -102,13 +102,16 @@ public final class FunctionBody {
                 binding, parameter.otherwise().orElseThrow(), term -> converted(term, parameter.type(), "its default"));
     }
 
-    /** A decimal keeps its own digits, as in PostgreSQL, and so stays as fast as it was. */
+    /** As in PostgreSQL, a CHAR(n) keeps its own padding, and a decimal its own digits. So that stays as fast as it was. */
     static Expression converted(TypedExpression term, Type type, String what) {
         if (term instanceof TypedExpression.Typed(Expression value) && !Coercions.assignable(value.type(), type)) {
             throw new SqlException(
                     SqlState.INVALID_FUNCTION_DEFINITION,
                     "The function declares %s, but %s is of type %s."
                             .formatted(type.postgres().longName(), what, term.typeName()));
+        }
+        if (type.kind() == Type.Kind.BPCHAR && term.is(Type.Kind.BPCHAR)) {
+            return term.value();
         }
         return type.element().isNumeric()
                 ? Coercions.explicit(term, TypeName.of(type)).value()

@@ -2,6 +2,7 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -15,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Binds expressions that are evaluated on a table's rows as they are written, outside any query. */
 public final class RowFormulas {
@@ -35,9 +37,27 @@ public final class RowFormulas {
 
     /** The condition of a CHECK, over all the table's columns. */
     public static Expression check(Binding binding, Namespace.Default saved, Table table) {
-        QueryNode.ValuesList tree = (QueryNode.ValuesList) binding.lookups().parse(BEFORE_CHECK + saved.text() + ")");
+        return condition(binding, saved, table, UnaryOperator.identity(), columns -> new Names(columns, Map.of()));
+    }
+
+    /** The WHERE of a COPY. It is not stored, so it may name its table, and call the users' functions that are resolved. */
+    public static Expression filter(
+            Binding binding, Namespace.Default where, Table table, UnaryOperator<QueryNode> resolve) {
+        RelationName name = RelationName.of(table.name());
+        return condition(
+                binding, where, table, resolve, columns -> Names.ofRelation(name.name(), name.qualified(), columns));
+    }
+
+    private static Expression condition(
+            Binding binding,
+            Namespace.Default saved,
+            Table table,
+            UnaryOperator<QueryNode> resolve,
+            java.util.function.Function<List<Field>, Names> naming) {
+        QueryNode.ValuesList tree =
+                (QueryNode.ValuesList) resolve.apply(binding.lookups().parse(BEFORE_CHECK + saved.text() + ")"));
         RowFormulas formulas = new RowFormulas(binding, table.columns(), "a CHECK or the WHERE of a COPY");
-        Names names = new Names(Returning.columnsOf(table, formulas.variables), Map.of());
+        Names names = naming.apply(Returning.columnsOf(table, formulas.variables));
         Scope scope = formulas.scope(Scope.top(binding, tree), names);
         try {
             return SessionZone.inView(

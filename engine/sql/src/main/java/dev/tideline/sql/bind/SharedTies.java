@@ -1,9 +1,14 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.OrderedKey;
+import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Makes aggregates that stand side by side settle ties alike, so that together they describe rows that exist. */
 final class SharedTies {
@@ -30,9 +35,18 @@ final class SharedTies {
         for (Measure other : all.subList(0, all.indexOf(measure) + 1)) {
             if (other.function().equals(measure.function())
                     && other.arguments().getLast().equals(key)) {
-                arguments.addFirst(other.arguments().getFirst());
+                Expression value = other.arguments().getFirst();
+                orderOf(value).filter(order -> !order.equals(key)).ifPresent(arguments::addFirst);
+                arguments.addFirst(value);
             }
         }
         return new Measure(measure.function(), arguments);
+    }
+
+    /** Of a value that does not sort as it is held, such as an enum's label. Packed intervals sort as they should. */
+    private static Optional<Expression> orderOf(Expression value) {
+        return value.type().key() instanceof OrderedKey.Derived && !value.type().equals(Type.INTERVAL)
+                ? Optional.of(Coercions.sortable(TypedExpression.of(value)))
+                : Optional.empty();
     }
 }

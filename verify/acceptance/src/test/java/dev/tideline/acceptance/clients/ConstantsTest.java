@@ -1,11 +1,13 @@
 package dev.tideline.acceptance.clients;
 
+import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -16,7 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
+import org.postgresql.copy.CopyManager;
 
 /** Constants in defaults and in outputs. */
 class ConstantsTest {
@@ -30,6 +34,58 @@ class ConstantsTest {
     @AfterAll
     static void stop() {
         CLUSTER.close();
+    }
+
+    @Test
+    void aTieGoesToAnEnumsGreatestValueAndNotItsSpelling() throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE TYPE stage AS ENUM ('z', 'm', 'a')",
+                "CREATE TABLE staged (k int, s stage, n int, ns int[])",
+                "INSERT INTO staged VALUES (1, 'z', 1, '{9}'), (1, 'a', 2, '{10}'), (1, 'm', 3, '{-1}'), (1, NULL, 4, NULL)");
+        assertThat(CLUSTER.query(0, "SELECT arg_max(s, k), arg_max(n, k), arg_min(s, k), arg_min(n, k) FROM staged"))
+                .containsExactly("a|2|z|1");
+        assertThat(CLUSTER.query(0, "SELECT DISTINCT arg_max(s, k) OVER () FROM staged"))
+                .containsExactly("a");
+        assertThat(CLUSTER.query(0, "SELECT arg_max(ns, k), arg_min(ns, k) FROM staged"))
+                .containsExactly("{10}|{-1}");
+    }
+
+    @Test
+    void theWhereOfACopyNamesItsTableAndCallsFunctions() throws Exception {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE sieved (i int)",
+                "CREATE FUNCTION doubled(a int) RETURNS int RETURN a * 2",
+                "CREATE FUNCTION counted(a int) RETURNS bigint RETURN (SELECT count(*) FROM no_rows WHERE n = a)");
+        try (Connection connection = CLUSTER.connect(0)) {
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            copies.copyIn("COPY sieved FROM STDIN WHERE doubled(sieved.i) > 3", new StringReader("1\n2\n"));
+            assertFails(
+                    "0A000",
+                    () -> copies.copyIn("COPY sieved FROM STDIN WHERE counted(i) = 0", new StringReader("5\n")));
+        }
+        assertFails(
+                "0A000",
+                () -> CLUSTER.execute(0, "INSERT INTO sieved VALUES (7) ON CONFLICT DO NOTHING RETURNING counted(i)"));
+        assertThat(CLUSTER.query(0, "SELECT i FROM sieved")).containsExactly("2");
+    }
+
+    @Test
+    @KnownIssue(name = "mixed-lengths-lose-their-padding", failsWith = "a.")
+    void aPaddedTextKeepsItsPaddingBesideAText() throws SQLException {
+        assertThat(CLUSTER.query(0, "SELECT concat(coalesce('a'::char(4), 'none'::text), '.')"))
+                .containsExactly("a   .");
+    }
+
+    @Test
+    @KnownIssue(name = "long-series-in-a-select-list-gets-53200", failsWith = "too many values for one row")
+    void aLongSeriesMayStandInASelectList() throws SQLException {
+        assertThat(
+                        CLUSTER.query(
+                                0,
+                                "SELECT count(x) FROM (SELECT generate_series(1, n) AS x FROM (VALUES (1), (20000000)) v (n)) s"))
+                .containsExactly("20000001");
     }
 
     @Test
