@@ -80,6 +80,21 @@ record EnumChanges(WriteStatement write) {
                 .orElse(column);
     }
 
+    /** A column that was read AS OF an earlier commit gets today's form of its enum, or is a text if that has been dropped. */
+    Column ofToday(Column column) {
+        return column.type()
+                .element()
+                .enumLabels()
+                .map(seen -> directory().enums().stream()
+                        .map(StoredEnum::type)
+                        .filter(now -> now.oid() == seen.oid())
+                        .findFirst()
+                        .map(EnumLabels::type)
+                        .orElse(Type.TEXT))
+                .map(type -> new Column(column.name(), column.type().isArray() ? Type.arrayOf(type) : type, true))
+                .orElse(column);
+    }
+
     private EnumLabels existing(String written) {
         return find(written)
                 .orElseThrow(
