@@ -8,40 +8,65 @@ Generated: see [the journal](../README.md).
 - [ALTER LOCATION put old keys back](access/alter-location-undoes-a-confirmed-change-of-keys.md)
 - [An old snapshot kept a policy's old function](access/an-old-snapshot-kept-a-policys-old-function.md)
 - [Any writer could redefine another's aggregate](access/any-writer-redefines-anothers-aggregate.md)
+- [The audit trail missed a table that was named after 200 others](access/audit-trail-misses-a-table-named-after-200-others.md): An entry's list of tables stopped at 200, and did not say so.
+- [The audit trail missed the tables of a statement on a whole schema](access/audit-trail-misses-tables-of-a-schema-wide-statement.md): Tables were noted only as their names were looked up.
+- [The check of keys showed its work on hidden rows](access/check-of-keys-shows-its-work-on-hidden-rows.md): Internal queries looked up no names, and so hid nothing.
+- [COMMIT did not ask which policies apply](access/commit-does-not-ask-which-policies-apply.md): A commit checked privileges and the texts of policies, but not what makes a policy apply.
+- [Converting a column opened a policy that reads it](access/converting-a-column-opens-a-policy-that-reads-it.md): a subquery lost its column, and the name went to the outer table's.
 - [A costly verifier starved a node](access/costly-verifier-starves-a-node.md)
 - [`down` lost the last audit entries](access/down-loses-the-last-audit-entries.md): the nodes that stopped last found no three replicas.
 - [A dropped user made an admin](access/dropped-user-comes-back-as-admin.md)
+- [A dropped user's policy was dumped for everyone](access/dropped-users-policy-is-dumped-for-everyone.md): an unknown id was listed as OID zero, which means PUBLIC.
 - [Dropping a moved table opened its past](access/dropping-a-moved-table-opens-its-past.md)
+- [A dump forgot default privileges](access/dump-forgets-default-privileges.md): `pg_default_acl` was empty.
+- [A dump let writers create in public again](access/dump-lets-writers-create-in-public-again.md): pg_dump revokes only what PostgreSQL's `public` begins with.
+- [A leaver's views stopped working for everyone](access/leavers-views-stop-working-for-everyone.md): leaving took away the groups with whose rights her views read.
 - [A lost file of the audit trail stopped every backup](access/lost-audit-file-stops-every-backup.md): no statement could name the trail's table, not even `SALVAGE`.
 - [Many connections guess a password faster than one](access/many-connections-guess-faster.md) (**no fix**)
 - [A member cannot bring back a role's table](access/member-cannot-undrop-a-teams-table.md)
 - [A moved read ignored revoked USAGE](access/moved-read-ignores-revoked-schema-usage.md)
+- [A moved release could not use its directory](access/moved-release-cannot-use-its-directory.md): The archive of classes named the old place of a sealed library.
+- [A name with a dotted capital I could not log in](access/name-with-a-dotted-capital-i-cannot-log-in.md): The name was lowered before the search, which made two characters of one.
+- [A new `max_statement_timeout` missed the next statement](access/new-max-statement-timeout-misses-the-next-statement.md): the bound was read once, from a copy of the catalog that could be behind.
+- [A new policy showed an open block every row](access/new-policy-shows-an-open-block-every-row.md): the block's snapshot lacked a column that the policy reads.
 - [A new schema with an old name opened a dropped table's past](access/new-schema-of-old-name-opens-a-dropped-table.md)
 - [An odd password was an internal error](access/odd-password-is-an-internal-error.md)
 - [An old drop is undone without USAGE](access/old-drop-is-undropped-without-usage.md)
+- [One person in many groups kept leavers in](access/one-person-in-many-groups-keeps-leavers-in.md): A search that passed the server's limit ended the whole sweep.
 - [A user with no role stopped the cluster by changing its password](access/password-changes-stop-the-cluster.md)
+- [A policy took a name for an inner relation's](access/policy-takes-a-name-for-an-inner-relations.md): two more ways for a subquery to take over a name of the policy's own row.
 - [A policy that had lost a column showed every row](access/policy-that-lost-a-column-showed-every-row.md)
 - [A view's reader could not subscribe to a sum](access/reader-cannot-subscribe-to-a-sum.md)
 - [A reader could not subscribe to a view of totals](access/reader-of-a-view-of-totals-can-no-longer-subscribe.md)
+- [LOCK TABLE was missing from the audit trail](access/refused-table-lock-is-not-audited.md): Only the lookup of its table was recorded, and only if that failed.
 - [A source's rejected messages were open to every reader](access/rejected-messages-were-open-to-readers.md)
 - [A relay took over a login](access/relay-takes-over-a-login.md)
+- [A restored policy showed every row after a rename](access/restored-policy-shows-every-row-after-a-rename.md): its names were respelled by their spelling, and not by what they meant.
+- [A subscription sent rows from while its right was revoked](access/resumed-subscription-sends-rows-from-while-it-was-revoked.md): Rights were asked only at the ends of a step, and one that follows inserts reads what came between.
+- [RETURNING a constant asked the SELECT policies](access/returning-a-constant-asks-the-select-policies.md): an upsert took any `RETURNING` for a read.
 - [A revoked reader still read, through an error](access/revoked-reader-still-reads.md)
 - [Revoked USAGE did not reach an open block](access/revoked-schema-usage-does-not-reach-an-open-block.md)
 - [A revoked user granted itself the right again](access/revoked-user-grants-itself-the-right-again.md)
 - [A session cannot move after a change of password](access/session-cannot-move-after-a-change-of-password.md) (**open**)
+- [SET ROLE to a user named none kept the rights of the login](access/set-role-to-a-user-named-none-keeps-the-logins-rights.md): The name that means no role was not reserved.
 - [A directory server that said nothing kept leavers in](access/silent-directory-server-kept-leavers-in.md)
+- [A small MERGE under two policies got 53200](access/small-merge-under-two-policies-gets-53200.md): each subquery of each check doubled the plan.
 - [A subscription's row counts gave away hidden rows](access/subscription-row-counts-reveal-hidden-rows.md)
 - [A subscription tried a reader's condition on hidden rows](access/subscription-tries-a-readers-condition-on-hidden-rows.md)
 - [A syntax error showed the start of a secret](access/syntax-error-shows-the-start-of-a-secret.md)
 - [Counts of tasks gave away rows that a view hides](access/task-counts-reveal-hidden-rows.md)
+- [UNDROP after DROP SCHEMA showed hidden rows](access/undrop-after-drop-schema-shows-hidden-rows.md): the schema's views went first, and took along the policies that read them.
+- [An undropped table lost its policy](access/undropped-table-loses-its-policy.md): any cascading drop removed every broken policy.
 - [Old writers kept rights that were revoked](access/upgrade-keeps-revoked-rights-of-old-writers.md)
 - [A view over a closed schema showed its hidden rows](access/view-over-a-closed-schema-shows-its-hidden-rows.md)
 - [A view read with its former owner's rights](access/view-reads-with-its-former-owners-rights.md)
+- [A viewer's own defaults took over the dashboard](access/viewers-own-defaults-take-over-the-dashboard.md): Every role above a login counted as its group, and anyone may set her own defaults.
 
 ## catalog
 - [A catalog that came up empty](catalog/a-catalog-that-came-up-empty.md)
 - [A node ended while leaders were paused in turn](catalog/a-node-ended-while-leaders-were-paused.md)
 - [A note of commits spoiled the hand-over of the lead](catalog/a-note-spoils-the-hand-over.md): a leader went on logging after it had told its heir to stand, so the heir's log was not the longest.
+- [A change of a struct's fields did nothing](catalog/alter-type-struct-does-nothing.md): The catalog took the altered table for the old one, since structs are equal whatever their fields.
 - [An override waited for ever on a node that was becoming a voter](catalog/an-override-waits-for-a-half-seated-voter.md): the floor was the latest log, and its holder could not stand.
 - [AS OF was stale after a leader's clock had been ahead](catalog/as-of-is-stale-after-a-leaders-clock-was-ahead.md)
 - [AS OF was stale under a new leader whose clock was ahead](catalog/as-of-is-stale-under-a-new-leader-whose-clock-is-ahead.md)
@@ -83,6 +108,7 @@ Generated: see [the journal](../README.md).
 - [Three nodes that died in turn could stop three voters](catalog/rack-of-two-voters-dying-in-turn-stops-reads.md)
 - [Renewed seeds founded a second cluster](catalog/renewed-seeds-found-a-second-cluster.md) (**replaced**)
 - [`restart` stopped a third node while two were frozen](catalog/restart-stops-a-third-node.md)
+- [A rolling upgrade did not refuse a new type](catalog/rolling-upgrade-does-not-refuse-a-new-type.md): revision 13 had grown in place after its release.
 - [A node of an earlier cluster that still ran stopped the new one](catalog/running-node-of-earlier-cluster-stops-the-new-one.md)
 - [A file that could not be read for a moment restarted its voter](catalog/scrubber-restarts-its-voter.md)
 - [A snapshot overwrote the other side of a fork](catalog/snapshot-overwrites-the-other-side-of-a-fork.md)
@@ -92,6 +118,8 @@ Generated: see [the journal](../README.md).
 - [`--trust-disk`, left in a script, gave up later writes](catalog/trust-disk-left-in-a-script.md): the flag is now good for one override.
 - [Two nodes down during a change of voters stopped the cluster](catalog/two-nodes-down-after-voter-change-stop-cluster.md)
 - [A change of type dropped the foreign keys that named the column](catalog/type-change-drops-the-foreign-keys-that-name-a-column.md): A foreign key followed a widened column, but not a replaced one.
+- [An upgrade carried out a drop that had been refused](catalog/upgrade-replays-a-refused-drop.md): a rule that was eased let an old entry pass as the log was replayed.
+- [An upgrade took back a committed migration](catalog/upgrade-takes-back-a-committed-migration.md): a new rule refused an old entry as the log was replayed.
 - [A voter halted when it was refused a thread for an election](catalog/voter-halts-when-refused-a-thread.md) (**open**)
 - [A voter counted as caught up before it had synced](catalog/voter-is-caught-up-before-its-sync.md)
 - [A voter that could not apply an entry sometimes never closed](catalog/voter-never-closes-after-a-bad-entry.md)
@@ -119,6 +147,9 @@ Generated: see [the journal](../README.md).
 - [Cursors on system tables filled the heap](clients/cursors-on-system-tables.md)
 - [An array of decimals from a parameter could not be prepared](clients/decimal-array-from-a-parameter-cannot-be-prepared.md)
 - [`drain --dir` stopped another node](clients/drain-stops-another-node.md)
+- [A dump broke views and policies after ADD COLUMN](clients/dump-breaks-views-and-policies-after-add-column.md): an altered table was dumped as a subquery of all its old columns.
+- [A dump filled a materialized view that had no data](clients/dump-fills-a-materialized-view-that-had-no-data.md): `relispopulated` was always true.
+- [A dump of stacked materialized views was not restored](clients/dump-of-stacked-materialized-views-is-not-restored.md): a definition could not name a view that had no rows yet.
 - [Execute on a declared cursor lost rows](clients/executing-a-cursor-loses-rows.md)
 - [A failed Parse let the last write run again](clients/failed-parse-lets-the-last-write-run-again.md)
 - [A flipped bit between nodes was answered and saved](clients/flipped-bit-on-a-link-is-saved.md)
@@ -143,11 +174,15 @@ Generated: see [the journal](../README.md).
 - [R listed a table's columns in reverse](clients/r-lists-columns-in-reverse.md)
 - [A racing `IF NOT EXISTS` said "already exists"](clients/racing-if-not-exists-says-already-exists.md)
 - [`restart` stopped a node of the last release](clients/restart-stops-a-node-of-the-last-release.md)
+- [Restored rows had their ids drawn again](clients/restored-rows-get-their-ids-drawn-again.md): a dump of data had no identity's next value.
+- [A restored view read its times in another zone](clients/restored-view-reads-its-times-in-another-zone.md): the zone was stored beside the text.
+- [A restored view swapped its columns](clients/restored-view-swaps-its-columns.md): a dump has no list of a view's columns.
 - [The shell failed a script with a byte order mark](clients/shell-fails-a-script-with-a-byte-order-mark.md)
 - [The shell hung on a frozen node](clients/shell-hangs-on-a-frozen-first-node.md)
 - [Slips in the console did harm](clients/slips-in-the-console.md)
 - [A slow gateway failed a cursor of regtype](clients/slow-gateway-fails-a-cursor-of-regtype.md)
 - [A slow gateway failed a row value in the console](clients/slow-gateway-fails-a-row-value-in-the-console.md)
+- [SQLAlchemy saw no identity column](clients/sqlalchemy-sees-no-identity-column.md): it finds identities through their sequences.
 - [`status` hung while a node was frozen](clients/status-hangs-while-a-node-is-frozen.md)
 - [`status` hid voters that could not vote, and `restart` then stopped all writes](clients/status-hides-voters-that-cannot-vote.md)
 - [Stopping a helper failed a slow gateway's writes](clients/stopping-a-helper-fails-a-slow-gateways-writes.md)
@@ -342,6 +377,7 @@ Generated: see [the journal](../README.md).
 - [A copied table forgot a time's precision](sql/copied-table-forgets-a-times-precision.md): only the positive half of a column's modifier was carried over.
 - [Copies of a recursion took each other's rounds](sql/copies-of-a-recursion-took-each-others-rounds.md)
 - [`LIKE` of a view forgot lengths and precisions](sql/copy-of-a-view-forgets-a-length.md): a view records only its columns' types.
+- [A copy of the past with an enum always conflicted](sql/copy-of-the-past-with-an-enum-always-conflicts.md): the catalog took the enum's earlier form for a race.
 - [A read that a helper declined was listed twice](sql/declined-read-is-listed-twice.md)
 - [Doubles stood in for two kinds of decimal](sql/doubles-stand-in-for-decimals.md)
 - [DROP FOREIGN TABLE dropped an ordinary table](sql/drop-foreign-table-drops-an-ordinary-table.md): The grammar read the word FOREIGN, and threw it away.
@@ -354,6 +390,7 @@ Generated: see [the journal](../README.md).
 - [One ratio differed from itself](sql/equal-ratios-compare-unequal.md)
 - [Foreign keys' actions were accepted and never run](sql/foreign-key-actions-are-accepted-and-never-run.md): ON DELETE CASCADE deleted nothing. It is now refused, unless the key says NOT ENFORCED.
 - [The geohash of a shape was a character short](sql/geohash-of-a-shape-is-a-character-short.md): we believed that PostGIS counts only pairs of bits.
+- [Grouping by a primary key was called invalid](sql/grouping-by-a-primary-key-is-called-invalid.md): A table's other columns got 42803, which broke Django's and SQLAlchemy's counts.
 - [A group of minus zero](sql/grouping-flips-minus-zero.md) (**replaced**)
 - [GROUPING in a subquery](sql/grouping-in-a-subquery-answers-for-the-wrong-query.md)
 - [Grouping sets merged two keys that bind alike](sql/grouping-sets-merge-keys-that-bind-alike.md): a built-in that ignores its argument made two keys one value.
@@ -392,6 +429,7 @@ Generated: see [the journal](../README.md).
 - [A series of dates ignored the time zone](sql/series-of-dates-ignores-the-zone.md) (**replaced**)
 - [Statistics skipped the rows on which a condition fails](sql/statistics-skip-a-failing-condition.md)
 - [string_agg ignored a sorted subquery](sql/string-agg-ignores-a-sorted-subquery.md)
+- [A struct's field in another case was NULL](sql/struct-field-in-another-case-is-null.md): the declared name was folded, and the JSON's was not.
 - [A subscription ended when an unread column changed](sql/subscription-ends-when-an-unread-column-changes.md)
 - [A table from a query lost its lengths](sql/table-from-a-query-loses-its-lengths.md)
 - [A table made from a query rounded later inserts](sql/table-from-a-query-rounds-later-inserts.md)
@@ -404,12 +442,15 @@ Generated: see [the journal](../README.md).
 - [An upgrade broke a view without listing it](sql/upgrade-breaks-a-view-without-listing-it.md)
 - [An upgrade changed views of 55de217c without listing them](sql/upgrade-changes-views-of-55de217c-without-listing-them.md)
 - [An upgrade changed what old defaults store](sql/upgrade-changes-what-old-defaults-store.md)
+- [The upgrade from 0171020f broke views that it did not list](sql/upgrade-from-0171020f-breaks-unlisted-views.md): two forms changed their meaning, and the dialect stayed.
 - [An upgrade gave an aggregate's name to a built-in](sql/upgrade-gives-an-aggregates-name-to-a-built-in.md)
 - [An upgrade hid a table behind the catalog](sql/upgrade-hides-a-table-behind-the-catalog.md)
 - [An upgrade lost views that join a subquery to a text](sql/upgrade-loses-views-that-join-a-subquery-to-a-text.md)
+- [An upgrade shifted a view of system.columns](sql/upgrade-shifts-a-view-of-system-columns.md): a view kept a built-in relation's columns by their places.
 - [An upgrade breaks a bare name and a withdrawn default](sql/upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md)
 - [An upgrade loses some views of vectors](sql/upgrade-still-loses-some-views-of-vectors.md) (**open**)
 - [An upgrade took a table in a closed schema for dropped](sql/upgrade-takes-a-table-in-a-closed-schema-for-dropped.md)
+- [An upgraded view swapped day and month](sql/upgraded-view-swaps-day-and-month.md): a definition with no saved `DateStyle` was taken to have the usual one.
 - [Some valid SQL was refused as if it were wrong](sql/valid-sql-is-called-wrong.md)
 - [A view AS OF an old commit used today's aggregate](sql/view-as-of-an-old-commit-uses-todays-aggregate.md)
 - [Tables that earlier builds made from a query still round (open)](sql/what-earlier-builds-defined.md) (**replaced**)
@@ -466,6 +507,8 @@ Generated: see [the journal](../README.md).
 - [Two former voters kept erased values](storage/returned-voter-keeps-erased-values.md)
 - [A returning node copied erased rows back](storage/returning-node-spreads-erased-rows.md)
 - [`salvage` misread the files of an altered table](storage/salvage-misreads-the-files-of-an-altered-table.md)
+- [`salvage` refused enums and padded texts](storage/salvage-refuses-enums-and-padded-texts.md): it compared real types with those that a loader sends.
+- [`salvage` revived a deleted -0](storage/salvage-revives-a-deleted-minus-zero.md): deleted rows were known by a key's hash, in which 0 and -0 are one.
 - [`salvage` saved NULLs for a purged column](storage/salvage-saves-nulls-for-a-purged-column.md)
 - [Scans get half the rate of several disks, and share no reads when far apart](storage/several-disks-give-half-their-rate.md) (**open**)
 - [A silent node kept erased rows on running nodes](storage/silent-gateway-keeps-erased-rows-on-running-nodes.md)
@@ -492,11 +535,13 @@ Generated: see [the journal](../README.md).
 
 ## writes
 - [A source that is behind slows down](writes/a-source-that-is-behind-slows-down.md): once a commit took over 500 ms, each commit saved one poll of one partition, however large the backlog.
+- [Appending blocks deadlocked over an identity](writes/appending-blocks-deadlock-over-an-identity.md): A table without keys counted as having too many to keep, so its commit locked it.
 - [One block saved a primary key twice](writes/block-saves-a-primary-key-twice.md): rows that workers stored overtook rows that waited in memory.
 - [A commit needed the owner to save an identity](writes/commit-needs-the-owner-to-save-an-identity.md): A block's own counter was saved as an ALTER by its last writer.
 - [On eight nodes, commits and the queries beside them are slower than in the last release](writes/commits-on-eight-nodes-are-slower.md): with events arriving, commits took three times as long as at 0171020f, and queries' p99 up to twice. The causes were the wait for company and the keepers of dashboards, and small clusters now have neither.
 - [Compaction failed a REPEATABLE READ upsert](writes/compaction-fails-a-repeatable-read-upsert.md): a look at the latest state moved the block's deletes out of its own snapshot.
 - [Making sure of a table took its load id](writes/create-if-not-exists-takes-a-load-id.md) (**replaced**)
+- [DO NOTHING dropped a row whose key its block had freed](writes/do-nothing-drops-a-row-whose-key-the-block-freed.md): a replaced row that upkeep had moved was taken for another.
 - [A duplicate key went unreported before a ROLLBACK](writes/duplicate-key-is-not-reported-in-its-batch.md): the keys of inserts were looked up only before reads, writes and commits.
 - [An empty write let a repeat drop confirmed rows](writes/empty-write-lets-a-repeat-drop-confirmed-rows.md) (**replaced**)
 - [A first DROP is called already saved](writes/first-drop-is-called-already-saved.md) (**replaced**)
@@ -507,9 +552,11 @@ Generated: see [the journal](../README.md).
 - [An INSERT behind LOCK TABLE saved stale rows](writes/insert-behind-a-table-lock-saves-stale-rows.md): it read first, and waited afterwards.
 - [An INSERT in a block missed a confirmed ALTER](writes/insert-in-a-block-misses-a-confirmed-alter.md)
 - [INSERT ... SELECT ... RETURNING drew no trailing identity](writes/insert-select-returning-draws-no-identity.md): whether a column was left out was guessed from the plan's shape.
+- [A JSON key of a nested field was rejected](writes/json-key-of-a-nested-field-is-rejected.md): the key was searched by the value's whole path.
 - [A session that had lost its advisory lock dropped a table](writes/lapsed-lock-holder-drops-a-table.md): a lone definition went to the catalog without its session's locks.
 - [A very large delete conflicts with changes to other rows](writes/large-delete-conflicts-with-other-rows.md)
 - [Lazy repeats in a marked SIMILAR pattern were refused](writes/lazy-repeats-in-a-marked-similar-pattern.md)
+- [A load could not be repeated into an identity column](writes/load-cannot-be-repeated-into-an-identity-column.md): A repeat drew other ids, which counted as other rows.
 - [A load id went to an unrelated write](writes/load-id-goes-to-unrelated-write.md) (**replaced**)
 - [Random histories saved a load twice](writes/load-ids-under-random-histories.md) (**replaced**)
 - [`load` said "Saved 2 rows" and added none](writes/load-says-saved-and-adds-nothing.md)
@@ -543,6 +590,7 @@ Generated: see [the journal](../README.md).
 - [A repeat set rows aside and dropped them](writes/repeat-sets-rows-aside-and-drops-them.md) (**replaced**)
 - [A repeat through a temporary table was refused](writes/repeat-through-a-temporary-table-is-refused.md)
 - [A repeat truncates the table that took its name](writes/repeat-truncates-the-table-that-took-its-name.md) (**replaced**)
+- [A repeat under REPEATABLE READ was called unsaved](writes/repeat-under-repeatable-read-is-called-unsaved.md): the load id was looked for in the old snapshot, and the keys in the latest.
 - [A REPEATABLE READ block changed things by their old names](writes/repeatable-read-block-changes-columns-by-their-old-names.md)
 - [REPEATABLE READ called a deleted key a duplicate](writes/repeatable-read-calls-a-deleted-key-a-duplicate.md): the key was looked up only in the old snapshot.
 - [A COPY without a last line break could not be repeated](writes/repeated-copy-is-refused.md) (**replaced**)
@@ -552,6 +600,7 @@ Generated: see [the journal](../README.md).
 - [Deletes that were rolled back made a small one conflict](writes/rolled-back-deletes-make-a-one-row-delete-conflict.md)
 - [A rolled-back migration left a key unenforced](writes/rolled-back-migration-leaves-a-key-unenforced.md): hashes of keys were cached by ordinals, which a rollback gives back.
 - [A savepoint hid a failure from the load id](writes/savepoint-hides-a-failure-from-a-load-id.md) (**replaced**)
+- [A second key rejects a message by where its batch ends](writes/second-key-rejects-by-where-a-batch-ends.md) (**open**): only the last row for each primary key in a batch meets the other keys.
 - [The shell left its load id behind](writes/shell-leaves-its-load-id-behind.md)
 - [A slow gateway forgot the load id in a read](writes/slow-gateway-forgets-the-load-id-in-a-read.md)
 - [A star beside an advisory lock locked another key](writes/star-beside-an-advisory-lock-locks-another-key.md): a star was counted as one column.
@@ -559,8 +608,10 @@ Generated: see [the journal](../README.md).
 - [A stranger marked a table by CREATE TABLE IF NOT EXISTS](writes/stranger-marks-a-table-by-create-if-not-exists.md) (**replaced**)
 - [A subscription missed upserts that shared a commit](writes/subscription-misses-upserts-that-share-a-commit.md): a group of transactions wrote only each key's last version.
 - [LOCK TABLE did not wait for an open write](writes/table-lock-does-not-wait-for-an-open-write.md): the catalog knew nothing of writes that were not committed.
+- [A tombstone deleted the row of another key](writes/tombstone-deletes-the-row-of-another-key.md): a fix guessed that a path's last step names the key's member.
 - [Two reloads by TRUNCATE doubled a table](writes/two-reloads-by-truncate-double-a-table.md)
 - [An undropped table drew an identity value again](writes/undropped-table-draws-an-identity-value-again.md): A block's own counter was saved as an ALTER, which a dropped table cannot take.
+- [Upserts after a large delete deleted rows that nobody named](writes/upsert-after-a-large-delete-deletes-other-rows.md): positions in a file were read as positions in the block's own copy of it.
 - [Another user's load id swallowed a load](writes/user-without-role-swallows-a-load.md) (**replaced**)
 - [A write is called complete before it is saved (open)](writes/write-is-complete-before-its-sync.md) (**no fix**)
 - [A write was saved long after its client had hung up](writes/write-is-saved-long-after-its-client-hung-up.md): a statement that slept never looked for its client.

@@ -4,6 +4,7 @@ Generated: see [the journal](../README.md).
 
 ## access
 - [The directory is set in SQL, and the catalog's leader finds its leavers](access/company-logins.md)
+- [Definitions are printed from their binding](access/definitions-are-printed-from-their-binding.md): the catalog shows a stored text as it was written, and changes only what the binder says has come to mean something else. A table keeps its old names through an alias.
 - [Hostile clients](access/hostile-clients.md): displacing idle sockets, shares of a gateway, and a throttle that locks nobody out.
 - [Names, owners, and views that keep their meaning](access/names-owners-and-views.md): text with its sources, rights that old logs ignore, and a barrier that we already had.
 - [A row policy is a plain filter, and its text is kept as a view](access/policies-are-filters.md)
@@ -17,6 +18,7 @@ Generated: see [the journal](../README.md).
 - [A lost leader is replaced at once](catalog/a-lost-leader-is-replaced-at-once.md) (**replaced**): Ratis looks only once in each timeout.
 - [A million segments](catalog/a-million-segments.md): packed pages with summaries, shared between snapshots.
 - [A thousand members](catalog/a-thousand-members.md): one tree for commits, reads and pins, and why busy is not dead.
+- [An ALTER expects the whole definition](catalog/an-alter-expects-the-whole-definition.md): A transaction that alters a table carries a digest of all of it, less a short list of what does not count.
 - [Any two bad disks](catalog/any-two-bad-disks.md): why a restart waits for all five voters, and what a former voter must remember.
 - [Bystanders hear once a second](catalog/bystanders-hear-once-a-second.md): a stream's entries go down the tree in batches, since waking a node costs more than applying them; a node that needs them sooner says so.
 - [Chaining versions by hash](catalog/chaining-versions.md): telling a fork from a lag, and stopping.
@@ -105,6 +107,7 @@ Generated: see [the journal](../README.md).
 - [A part of a result that loses both its copies](memory/a-result-that-loses-both-copies.md): instalments by hash, which mean the same in any order.
 - [Every task waits for a grant](memory/every-task-waits-for-a-grant.md): many jobs at once on a small node, and why a full heap can still halt one.
 - [Heavy queries take turns](memory/heavy-queries-take-turns.md): where a crowd's time went, reads that were never freed, admission by expected memory, and a cache that leaves the collector room.
+- [Rows with keys are resolved within an allowance, or else in parts](memory/keyed-rows-in-parts.md): Every row that key resolution boxes is charged, and work that runs out is done again with fewer rows.
 - [More than fits](memory/more-than-fits.md): spill the exchange, not the operators.
 - [No query kills a node](memory/no-query-kills-a-node.md): four that did, and a reserve for the rest.
 - [One query cannot stop the others](memory/one-query-cannot-stop-the-others.md): cancelling anywhere, blame for a full heap, a collector that thrashes, and idle cursors.
@@ -256,6 +259,7 @@ Generated: see [the journal](../README.md).
 
 ## testing
 - [Comparing a change with its parent](testing/comparing-with-the-parent.md): generated queries, views and files on two builds, and what planted changes showed.
+- [Cores for the classes that judge time](testing/cores-for-classes-that-judge-time.md): ten cores are set aside, and each such class is pinned to its own share of them.
 - [Every SQL file runs four more ways](testing/every-sql-file-four-more-ways.md): unoptimised, prepared, spilled and on the workers.
 - [Fuzzing queries](testing/fuzzing-queries.md): an exact reference, shrunken nodes, five bugs, and the planted ones that it missed.
 - [Fuzzing the new rewrites](testing/fuzzing-the-new-rewrites.md): what limits the fuzzer, windows that settled ties apart, and a plan that doubled with each join.
@@ -270,6 +274,7 @@ Generated: see [the journal](../README.md).
 
 ## writes
 - [A batch is bound at once](writes/a-batch-is-bound-at-once.md): an `INSERT` takes the rows of its repeats from the messages that wait behind it, and leaves any that might fail to the usual way.
+- [A lock waits for open writes, or their commits are refused](writes/a-lock-waits-for-open-writes.md): a block's write that reads takes a lock in the catalog, as in PostgreSQL. Every other write pays nothing, and is refused at its commit if someone wrote to the table under a lock meanwhile.
 - [Dealing tiles to writers](writes/dealing-tiles-to-writers.md): why stored results scaled badly, and why they still trail DuckDB.
 - [Fewer small segments, and cheaper loads](writes/fewer-small-segments.md): deals that memory cut short, and what a load did twice.
 - [Fresh segments](writes/fresh-segments.md): one file for a small commit, and how steps by the key stay local.

@@ -1,6 +1,8 @@
 # Locks are leases in the catalog
 
-Status: current, except that [a lock now waits for open writes](a-lock-waits-for-open-writes.md)
+Status: current
+
+Since then, [a lock waits for open writes](a-lock-waits-for-open-writes.md).
 
 2027-01-10. An `UPDATE` of five million rows could never commit beside a feed, since the first to commit wins and the feed is always first. Flyway stopped at `pg_try_advisory_xact_lock`.
 

@@ -203,7 +203,8 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TableProbe
             Plan plan = planner.plan(create.query(), context);
             ConstantErrors.raise(create.query(), context);
             List<Column> columns = planner.columns(create, view.context(request)).stream()
-.map(new EnumChanges(write)::ofToday).toList();
+                    .map(new EnumChanges(write)::ofToday)
+                    .toList();
             write.step(definition(name, create, columns));
             sort(view.state().table(name).orElseThrow().table(), create.sortKey(), write);
             stored = DeclaredScales.asStored(plan, columns);

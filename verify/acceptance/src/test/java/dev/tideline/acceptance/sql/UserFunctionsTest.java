@@ -72,7 +72,7 @@ class UserFunctionsTest {
 
         cluster.execute(0, "ALTER TYPE leg ADD VALUE 'idle' BEFORE 'back'", "INSERT INTO trips SELECT * FROM " + past);
         cluster.execute(0, "BEGIN; CREATE TABLE rescued AS SELECT * FROM " + past + "; COMMIT");
-        assertThat(cluster.query(0, "SELECT count(*) FROM (TABLE rescued INTERSECT TABLE trips) both_ages"))
+        assertThat(cluster.query(0, "SELECT count(*) FROM rescued WHERE now > 'idle'"))
                 .isEqualTo(cluster.query(0, "SELECT count(*) FROM " + past));
 
         assertThat(cluster.query(
