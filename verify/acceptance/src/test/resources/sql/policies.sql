@@ -268,16 +268,16 @@ RESET ROLE
 TABLE public.inbox
 
 -- A subquery takes over no name of the policy's own row
-CREATE TABLE public.parcels AS SELECT 'north' AS region UNION SELECT 'south'
-CREATE VIEW public.mine AS SELECT 'north' AS area
-GRANT SELECT ON public.parcels, public.mine TO ada
-ALTER TABLE public.parcels ENABLE ROW LEVEL SECURITY
-CREATE POLICY listed ON public.parcels USING (EXISTS (SELECT 1 FROM public.mine WHERE area = region))
-CREATE OR REPLACE VIEW public.mine AS SELECT 'north' AS area, 'north' AS region
+CREATE TABLE public.sent_parcels AS SELECT 'north' AS region UNION SELECT 'south'
+CREATE VIEW public.own_areas AS SELECT 'north' AS area
+GRANT SELECT ON public.sent_parcels, public.own_areas TO ada
+ALTER TABLE public.sent_parcels ENABLE ROW LEVEL SECURITY
+CREATE POLICY listed ON public.sent_parcels USING (EXISTS (SELECT 1 FROM public.own_areas WHERE area = region))
+CREATE OR REPLACE VIEW public.own_areas AS SELECT 'north' AS area, 'north' AS region
 SET ROLE ada
-TABLE public.parcels
+TABLE public.sent_parcels
 RESET ROLE
-ALTER POLICY listed ON public.parcels USING (EXISTS (SELECT 1 FROM public.mine parcels WHERE parcels.region = public.parcels.region))
+ALTER POLICY listed ON public.sent_parcels USING (EXISTS (SELECT 1 FROM public.own_areas sent_parcels WHERE sent_parcels.region = public.sent_parcels.region))
 SET ROLE ada
-TABLE public.parcels
+TABLE public.sent_parcels
 RESET ROLE
