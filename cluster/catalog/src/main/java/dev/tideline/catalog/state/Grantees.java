@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** Whoever can own or be granted something, as one number: a user's id, or one of these. */
@@ -66,11 +67,16 @@ public final class Grantees {
 
     /** All that a grant can name to reach this one: itself, its groups and theirs, their roles, and everyone. */
     static Set<Long> including(long grantee, Users users) {
+        return including(grantee, users, _ -> true);
+    }
+
+    /** Likewise, but only those that count, and that it reaches through such. */
+    static Set<Long> including(long grantee, Users users, LongPredicate counts) {
         Set<Long> all = new HashSet<>(List.of(PUBLIC));
         Deque<Long> pending = new ArrayDeque<>(List.of(grantee));
         while (!pending.isEmpty()) {
             long next = pending.pop();
-            if (all.add(next)) {
+            if ((next == grantee || counts.test(next)) && all.add(next)) {
                 pending.addAll(directlyAbove(next, next == grantee, users));
             }
         }

@@ -169,9 +169,7 @@ public record Users(
 
     /** Those whose defaults and limits reach the user. To act for someone who logs in is not to be in a group. */
     private Set<Long> withItsGroups(long user) {
-        Set<Long> above = new HashSet<>(Grantees.including(user, this));
-        above.removeIf(grantee -> grantee != user && !isGroup(grantee));
-        return above;
+        return Grantees.including(user, this, this::isGroup);
     }
 
     private boolean isGroup(long grantee) {
@@ -187,7 +185,7 @@ public record Users(
         for (int before = 0; before < all.size(); ) {
             before = all.size();
             byName.values().stream()
-                    .filter(user -> user.groups().stream().anyMatch(all::contains)
+                    .filter(user -> user.groups().stream().anyMatch(group -> all.contains(group) && isGroup(group))
                             || Stream.of(Role.values())
                                     .anyMatch(role -> user.has(role) && all.contains(Grantees.of(role))))
                     .forEach(user -> all.add(user.id()));

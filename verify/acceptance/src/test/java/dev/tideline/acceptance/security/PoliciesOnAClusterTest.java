@@ -514,6 +514,25 @@ class PoliciesOnAClusterTest {
     }
 
     @Test
+    void soDoThoseOfHerGroups() throws SQLException {
+        cluster.execute(
+                0,
+                "CREATE GROUP desk; CREATE GROUP floor; GRANT floor TO desk; ALTER ROLE floor SET app.floor = 'top'",
+                "CREATE USER vera PASSWORD 'x' IN ROLE desk; GRANT reader TO desk; CREATE USER wall PASSWORD 'x'; GRANT vera TO wall",
+                "ALTER ROLE floor CONNECTION LIMIT 1");
+        String floor = "SELECT coalesce(current_setting('app.floor', true), 'none')";
+        try (Connection wall = as("wall", 0);
+                Connection vera = as("vera", 0);
+                Connection secondWall = as("wall", 0)) {
+            assertThat(TestCluster.query(vera, floor)).containsExactly("top");
+            assertThat(TestCluster.query(wall, floor)).containsExactly("none");
+            assertThat(TestCluster.query(secondWall, floor)).containsExactly("none");
+        } finally {
+            cluster.execute(0, "DROP USER vera, wall", "DROP ROLE desk, floor");
+        }
+    }
+
+    @Test
     void nobodyIsNamedNone() {
         assertFails("42939", () -> cluster.execute(0, "CREATE USER \"none\""));
         assertFails("42939", () -> cluster.execute(0, "SET ROLE \"none\""));
