@@ -144,6 +144,10 @@ SELECT bias::text, doc::text, took::text, to_jsonb(h) - 'bias' FROM hauler h GRO
 SELECT id, (SELECT sum(kg) FROM haul WHERE hauler = code), rank() OVER (ORDER BY name) FROM hauler GROUP BY zone, id
 SELECT name, kg, grouping(kg), count(*) FROM hauler JOIN haul ON hauler = id GROUP BY id, zone, ROLLUP (kg)
 SELECT name, count(*) FROM hauler GROUP BY id, zone, ROLLUP (name)
+SELECT to_jsonb(h) - 'bias', count(*) FROM haul LEFT JOIN hauler h ON hauler = id GROUP BY id, zone
+SELECT (SELECT to_jsonb(h.*) ->> 'name'), count(*) FROM hauler h FULL JOIN haul ON hauler = id AND kg > 2 GROUP BY id, zone
+SELECT to_jsonb(h) - 'bias', count(*) FROM haul a LEFT JOIN (haul b LEFT JOIN hauler h ON b.hauler = id) ON a.kg = b.kg AND a.kg < 7 GROUP BY id, zone
+SELECT to_jsonb(s), count(*) FROM haul a LEFT JOIN (SELECT id, zone FROM haul LEFT JOIN hauler ON hauler = id) s ON kg < 7 GROUP BY id, zone
 SELECT name FROM hauler GROUP BY id
 SELECT name FROM hauler GROUP BY code
 SELECT name FROM hauler GROUP BY id, ROLLUP (zone)

@@ -108,6 +108,7 @@ final class FromBinder {
             return rows;
         }
         Relation.With marked = rows.relation().compute(List.of(Expression.TRUE), Map.of(Expression.TRUE, "whole row"));
+        outer.binding().lookups().keyedColumns().noteMarker(marked.values().getFirst(), rows.relation());
         return new Source(
                 marked.relation(), rows.names().markedBy(marked.values().getFirst()));
     }
