@@ -106,14 +106,19 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
 
     /** For a load that gives only some columns: the whole table's batch, from one with those. */
     UnaryOperator<Batch> completing(Namespace.Target target, List<Integer> given) {
+        return completing(target, given, true);
+    }
+
+    /** @param areAllAdded if not, see {@link Identities#discounting} */
+    UnaryOperator<Batch> completing(Namespace.Target target, List<Integer> given, boolean areAllAdded) {
         List<Column> columns = target.table().columns();
         if (given.equals(Plans.positions(0, columns.size()))) {
             return UnaryOperator.identity();
         }
         Optional<IdentityColumn> identity =
                 Identities.of(target.table(), write.view().state()).filter(own -> !given.contains(own.column()));
-        UnaryOperator<Batch> numbering = identity.map(
-                        own -> write.identities().filling(target.table(), own, Identities.ANY_NUMBER, true, write))
+        UnaryOperator<Batch> numbering = identity.map(own ->
+                        write.identities().filling(target.table(), own, Identities.ANY_NUMBER, areAllAdded, write))
                 .orElse(UnaryOperator.identity());
         record Constant(Type type, Optional<Object> value) {}
         // A table may have 1,600 columns, and those with equal constants share one vector.

@@ -5,11 +5,13 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.IdentityColumn;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Tentative;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.table.RowChecks;
 import dev.tideline.columns.table.RowChecksum;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -136,16 +139,31 @@ final class Identities {
             }
             Batch numbered = with(rows, identity.column(), new LongVector(values, null, values.length));
             if (mayBeRepeated && open.length > 0) {
-                // A bad row is for the write to report.
-                Tentative.value(() -> RowChecks.admit(table, numbered))
-                        .ifPresent(stored -> view.changes()
-                                .correctChecksum(
-                                        table,
-                                        RowChecksum.of(table, with(stored, identity.column(), given))
-                                                .minus(RowChecksum.of(table, stored))));
+                discount(table, identity, numbered, given, view);
             }
             return numbered;
         };
+    }
+
+    /** For rows whose values were all drawn before it was known which of them would be added. It takes those that are. */
+    static Consumer<Batch> discounting(Table table, IdentityColumn identity, WriteStatement write) {
+        if (write.caller().loadIdOfCommit().isEmpty()) {
+            return _ -> {};
+        }
+        Type type = table.column(identity.column()).type();
+        return rows -> discount(table, identity, rows, Batches.constant(type, null, rows.size()), write.view());
+    }
+
+    /** Makes the transaction's checksum that of the rows as they were given. */
+    private static void discount(
+            Table table, IdentityColumn identity, Batch numbered, Vector given, StatementSnapshot view) {
+        // A bad row is for the write to report.
+        Tentative.value(() -> RowChecks.admit(table, numbered))
+                .ifPresent(stored -> view.changes()
+                        .correctChecksum(
+                                table,
+                                RowChecksum.of(table, with(stored, identity.column(), given))
+                                        .minus(RowChecksum.of(table, stored))));
     }
 
     private static Batch with(Batch rows, int column, Vector values) {

@@ -212,7 +212,12 @@ final class RowWrites {
         WriteTarget target = open(copy.table(), false, request, write);
         Table table = target.table();
         List<Integer> given = ColumnLists.ordinals(copy.columns(), table);
-        UnaryOperator<Batch> complete = completing(copy.table(), given, request, write);
+        UnaryOperator<Batch> complete =
+                completing(copy.table(), given, copy.condition().isEmpty(), request, write);
+        Consumer<Batch> discount = target.identity()
+                .filter(identity -> !given.contains(identity.column()))
+                .map(identity -> Identities.discounting(table, identity, write))
+                .orElse(_ -> {});
         ColumnMapping mapping = ColumnMapping.of(
                 table.name(),
                 given.stream()
@@ -227,7 +232,7 @@ final class RowWrites {
                         write.view().context(request)));
         return target.addRows(all -> {
             Consumer<Batch> out = condition
-                    .<Consumer<Batch>>map(wanted -> new CopyFilter(wanted, table, all))
+                    .<Consumer<Batch>>map(wanted -> new CopyFilter(wanted, table, discount.andThen(all)))
                     .orElse(all);
             InputStream data = data(mapping.given().size(), copy.format().binary(), write);
             try (CopyMemory.Grant grant = grantFor(write.caller())) {
@@ -249,7 +254,7 @@ final class RowWrites {
         write.view().takeUnhurried();
         WriteTarget target = open(name, false, request, write);
         List<Column> columns = target.table().visibleColumns();
-        UnaryOperator<Batch> complete = completing(name, target.table().visibleOrdinals(), request, write);
+        UnaryOperator<Batch> complete = completing(name, target.table().visibleOrdinals(), true, request, write);
         UnaryOperator<Batch> number = target.identity()
                 .map(identity -> target.numbering(identity, Identities.ANY_NUMBER, true))
                 .orElse(UnaryOperator.identity());
@@ -263,9 +268,10 @@ final class RowWrites {
         });
     }
 
-    private UnaryOperator<Batch> completing(String table, List<Integer> given, Request request, WriteStatement write) {
+    private UnaryOperator<Batch> completing(
+            String table, List<Integer> given, boolean areAllAdded, Request request, WriteStatement write) {
         return new ColumnChanges(planner, request, write)
-                .completing(write.view().names().targetOfCopy(table, given), given);
+                .completing(write.view().names().targetOfCopy(table, given), given, areAllAdded);
     }
 
     private CopyMemory.Grant grantFor(Caller caller) {

@@ -7,11 +7,13 @@ import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.SharedCluster;
 import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
@@ -20,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** What the generated scripts of {@link LoadScriptsTest} leave out: formats, users, drivers, types and rarer statements. */
 class LoadIdRulesTest extends SharedCluster {
@@ -89,6 +93,23 @@ class LoadIdRulesTest extends SharedCluster {
             assertThat(second.query(other)).as(other).endsWith("error 23505, I");
         }
         assertThat(CLUSTER.query(3, "SELECT n FROM id_c")).containsExactlyInAnyOrder("1", "2");
+    }
+
+    @Test
+    void rowsThatACopyLeavesOutAreNoPartOfTheLoad() throws IOException, SQLException {
+        first.query("CREATE TABLE id_c (n SERIAL, t TEXT)");
+        String copy = "COPY id_c (t) FROM STDIN WHERE t <> 'out'";
+        try (Connection connection = CLUSTER.connect(0);
+                Statement statement = connection.createStatement()) {
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            for (String rows : List.of("a\nout\nb\n", "a\nout\nb\n", "b\na\n")) {
+                statement.execute(setId);
+                copies.copyIn(copy, new StringReader(rows));
+            }
+            statement.execute(setId);
+            assertFails("23505", () -> copies.copyIn(copy, new StringReader("a\nout\nc\n")));
+        }
+        assertThat(CLUSTER.query(3, "SELECT t FROM id_c")).containsExactlyInAnyOrder("a", "b");
     }
 
     @Test
