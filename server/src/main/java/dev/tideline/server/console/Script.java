@@ -155,7 +155,7 @@ final class Script {
         browser.follow(() -> new Progress(List.of()), () -> BoundsReport.NOTHING);
         browser.send("start", true);
         browser.stopIfGone();
-        Optional<Rows> opened = session.open(request);
+        Optional<Rows> opened = session.open(request, () -> isLast);
         if (opened.isEmpty()) {
             String tag = session.execute(request, () -> isLast);
             if (browser.takeReturned().orElse(null) instanceof Rows returned) {

@@ -44,7 +44,7 @@ record IdentityChanges(WriteStatement write) {
             case ObjectStatement.DropIdentity _ ->
                 write.step(new ObjectChange.SetIdentity(relation.id(), Optional.empty()));
             case ObjectStatement.RestartIdentity restart ->
-                restart(relation, old, restart.next().orElse(old.start()));
+                begin(relation, old, restart.next().orElse(old.start()));
             case ObjectStatement.SetGenerated set ->
                 write.step(new ObjectChange.SetIdentity(
                         relation.id(),
@@ -55,7 +55,7 @@ record IdentityChanges(WriteStatement write) {
 
     /** For TRUNCATE. */
     void restart(CatalogObject relation) {
-        current(relation).ifPresent(old -> restart(relation, old, old.start()));
+        current(relation).ifPresent(old -> begin(relation, old, old.start()));
     }
 
     /**
@@ -67,28 +67,32 @@ record IdentityChanges(WriteStatement write) {
                 .subtract(BigInteger.valueOf(old.next()))
                 .divideAndRemainder(BigInteger.valueOf(old.step()));
         boolean isUnused = old.next() == old.start()
+                && !write.view().mayBeOld()
                 && write.view()
                         .committed()
                         .directory()
                         .details(relation)
                         .identity()
                         .equals(Optional.of(old));
-        if (!isUnused || steps[0].signum() < 0 || steps[0].bitLength() >= Integer.SIZE || steps[1].signum() != 0) {
-            restart(relation, old, next);
-        } else if (steps[0].signum() > 0) {
-            write.catalog()
-                    .submit(new Command.DrawIdentities(relation.id(), old.generation(), steps[0].intValue()))
-                    .orThrow();
+        boolean isAhead = steps[0].signum() >= 0 && steps[0].bitLength() < Integer.SIZE && steps[1].signum() == 0;
+        if (!(isUnused && isAhead && skips(relation, old, steps[0].intValue()))) {
+            begin(relation, old, next);
         }
     }
 
-    /** A row that came meanwhile would keep a value of the old count. */
-    private void restart(CatalogObject relation, IdentityColumn old, long next) {
-        ConstraintChanges.holdRows(relation, write);
-        begin(relation, old, next);
+    /** False if someone has drawn since the snapshot, and so may have values in hand. */
+    private boolean skips(CatalogObject relation, IdentityColumn old, int count) {
+        return count == 0
+                || write.catalog()
+                                .submit(new Command.DrawIdentities(relation.id(), old.generation(), count))
+                                .orThrow()
+                                .id()
+                        == old.next();
     }
 
+    /** Starts a new count. A row that came meanwhile would keep a value of an old one. */
     void begin(CatalogObject relation, IdentityColumn like, long next) {
+        ConstraintChanges.holdRows(relation, write);
         long generation = ThreadLocalRandom.current().nextLong();
         write.step(new ObjectChange.SetIdentity(
                 relation.id(),

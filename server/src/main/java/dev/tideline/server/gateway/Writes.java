@@ -7,12 +7,14 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.UserChanges;
 import dev.tideline.server.keys.KeyedWrites;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.DefaultChecks;
 import dev.tideline.server.session.Request;
+import dev.tideline.server.system.IdentitySequence;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.sql.LocationStatement;
 import dev.tideline.sql.ObjectStatement;
@@ -133,23 +135,31 @@ final class Writes {
     }
 
     private static void lockTablesOf(Statement statement, Snapshots snapshots, Caller caller, Rights rights) {
-        List<String> names = switch (statement) {
-            case Statement.Correct correct -> List.of(correct.table());
-            case Statement.Insert insert -> List.of(insert.table());
-            case Statement.Truncate truncate -> truncate.tables();
-            case Statement.ChangeObjects(ObjectStatement.Alter alter) -> List.of(alter.name());
-            case Statement.ChangeObjects(ObjectStatement.CreateIndex index) -> List.of(index.table());
-            default -> List.of();
-        };
         List<Long> tables;
         try (StatementSnapshot view = snapshots.next(caller, rights)) {
-            tables = names.stream()
+            tables = tablesOf(statement, view).stream()
                     .flatMap(name -> view.names().relation(name, true).stream())
                     .map(CatalogObject::id)
                     .sorted()
                     .toList();
         }
         tables.forEach(caller.settings().locks()::lockTable);
+    }
+
+    private static List<String> tablesOf(Statement statement, StatementSnapshot view) {
+        return switch (statement) {
+            case Statement.Correct correct -> List.of(correct.table());
+            case Statement.Insert insert -> List.of(insert.table());
+            case Statement.Truncate truncate -> truncate.tables();
+            case Statement.ChangeObjects(ObjectStatement.Alter alter) -> List.of(alter.name());
+            case Statement.ChangeObjects(ObjectStatement.CreateIndex index) -> List.of(index.table());
+            case Statement.ChangeObjects(ObjectStatement.SetSequence set) ->
+                IdentitySequence.find(set.name(), view.names().viewer()).stream()
+                        .map(sequence ->
+                                RelationName.of(sequence.table().name()).qualified())
+                        .toList();
+            default -> List.of();
+        };
     }
 
     /** These look for the name before they read anything, so if they run again they do nothing, or are refused at once. */

@@ -71,8 +71,9 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
 
     /** Gives the call's value. */
     interface Action {
+        /** @param isOnlyCall whether the statement makes no other */
         @Nullable
-        Object apply(Effect effect, List<@Nullable Object> arguments);
+        Object apply(Effect effect, List<@Nullable Object> arguments, boolean isOnlyCall);
     }
 
     private static final String LOCK_KEYS = "int8,int4 int4";
@@ -144,14 +145,17 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
             });
         }
         List<Output> places = outputsAmong(rows.columns());
+        boolean isOnlyCall = given.size() == 1
+                && places.stream().filter(place -> place.call().isPresent()).count() == 1;
         List<List<@Nullable Object>> made = new ArrayList<>();
         for (List<@Nullable Object> row : given) {
-            made.add(make(row, places, action));
+            made.add(make(row, places, isOnlyCall, action));
         }
         return Rows.of(columns(rows.columns()), made);
     }
 
-    private static List<@Nullable Object> make(List<@Nullable Object> given, List<Output> places, Action action) {
+    private static List<@Nullable Object> make(
+            List<@Nullable Object> given, List<Output> places, boolean isOnlyCall, Action action) {
         List<@Nullable Object> row = new ArrayList<>();
         for (Output output : places) {
             int at = output.place();
@@ -160,7 +164,9 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
                     call == null
                             ? given.get(at)
                             : action.apply(
-                                    Objects.requireNonNull(effectOf(call)), given.subList(at, at + width(call))));
+                                    Objects.requireNonNull(effectOf(call)),
+                                    given.subList(at, at + width(call)),
+                                    isOnlyCall));
         }
         return row;
     }

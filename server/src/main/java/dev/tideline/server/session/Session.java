@@ -167,6 +167,11 @@ public final class Session implements AutoCloseable {
 
     /** Starts a statement that returns rows. Any other is left for {@link #execute}. */
     public Optional<Rows> open(Request request) {
+        return open(request, () -> false);
+    }
+
+    /** @param isLast as for {@link #execute}. Only a query that writes, by setval, asks. */
+    public Optional<Rows> open(Request request, BooleanSupplier isLast) {
         beginStatement(request.statement());
         if (!mayOvertakeInserts(request.statement())) {
             checkRows();
@@ -174,7 +179,8 @@ public final class Session implements AutoCloseable {
         if (EffectCalls.in(request.statement()).orElse(null) instanceof EffectCalls calls) {
             return Optional.of(calls.make(
                     block.read(request.partHere(calls.query())),
-                    (effect, arguments) -> bringAbout(effect, arguments, request)));
+                    (effect, arguments, isOnlyCall) ->
+                            bringAbout(effect, arguments, request, isOnlyCall ? isLast : () -> false)));
         }
         return switch (request.statement()) {
             case Statement.Read _, Statement.Explain _ -> Optional.of(block.read(request));
@@ -324,9 +330,10 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    private @Nullable Object bringAbout(EffectCalls.Effect effect, List<@Nullable Object> arguments, Request request) {
+    private @Nullable Object bringAbout(
+            EffectCalls.Effect effect, List<@Nullable Object> arguments, Request request, BooleanSupplier isLast) {
         if (effect == EffectCalls.Effect.SETVAL) {
-            return setSequence(arguments, request);
+            return setSequence(arguments, request, isLast);
         }
         if (effect.name().contains("ADVISORY")) {
             return AdvisoryCalls.make(effect, arguments, settings().locks(), caller.client());
@@ -349,7 +356,7 @@ public final class Session implements AutoCloseable {
         return settings().get((String) first);
     }
 
-    private @Nullable Long setSequence(List<@Nullable Object> arguments, Request request) {
+    private @Nullable Long setSequence(List<@Nullable Object> arguments, Request request, BooleanSupplier isLast) {
         if (!(arguments.getFirst() instanceof String name
                 && arguments.get(1) instanceof Long value
                 && arguments.getLast() instanceof Long last)) {
@@ -358,7 +365,7 @@ public final class Session implements AutoCloseable {
         ObjectStatement change = new ObjectStatement.SetSequence(
                 TableNames.of(CatalogFunctions.nameParts(name)), value, arguments.size() == 2 || last == 1);
         try {
-            block.write(request.partHere(new Statement.ChangeObjects(change)), () -> false);
+            block.write(request.partHere(new Statement.ChangeObjects(change)), isLast);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -13,6 +13,7 @@ import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** A statement with its values, and how far its rows have been read. */
 final class Portal implements AutoCloseable {
@@ -64,16 +65,16 @@ final class Portal implements AutoCloseable {
 
     /** The statement's rows, if it has them without doing anything but read. The first call starts the query. */
     Optional<Rows> open(Session session) {
-        return hasEffects() ? rows : start(session);
+        return hasEffects() ? rows : start(session, () -> false);
     }
 
     /** Likewise for an Execute, before which nothing may take effect. */
-    Optional<Rows> start(Session session) {
+    Optional<Rows> start(Session session, BooleanSupplier isLast) {
         if (rows.isEmpty()) {
             if (hasEffects() && prepared.isDescribed()) {
                 describe(session);
             }
-            rows = session.open(request);
+            rows = session.open(request, isLast);
             try {
                 rows.ifPresent(opened -> prepared.checkResult(opened.columns()));
             } catch (SqlException changed) {

@@ -40,7 +40,7 @@ final class PortalExecutor {
     private void execute(Portal portal, int maxRows, BooleanSupplier isLast, boolean endsQuery, Runnable beforeRows)
             throws IOException {
         Statement statement = portal.request().statement();
-        Optional<Rows> rows = portal.start(session);
+        Optional<Rows> rows = portal.start(session, isLast);
         if (portal.tagOfWrite().isPresent()) {
             session.beginStatement(statement);
             sendReturned(portal, maxRows, isLast, endsQuery);

@@ -32,6 +32,7 @@ record DefinitionRace(Connection block, Connection lone, String schema) {
                             "UPDATE t SET minutes = 510, code = 'too long'",
                             "TRUNCATE t RESTART IDENTITY",
                             "ALTER TABLE t ALTER id RESTART; DELETE FROM t",
+                            "TRUNCATE t; ALTER TABLE t ALTER id DROP IDENTITY, ALTER id ADD GENERATED ALWAYS AS IDENTITY",
                             "ALTER TABLE t ALTER minutes TYPE double precision",
                             "ALTER TABLE t ALTER minutes TYPE int USING minutes + 1",
                             "ALTER TABLE t ALTER code TYPE varchar(5)",
