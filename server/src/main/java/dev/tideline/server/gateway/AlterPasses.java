@@ -8,12 +8,13 @@ import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.TableConstraint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
  * Takes the actions of one ALTER in PostgreSQL's order, and not as they are written: drops, changes of type, new columns, NOT NULL,
- * defaults, constraints, and then the rest.
+ * defaults, constraints, and then the rest. Unlike there, a new column can lose its default, NOT NULL or identity at once.
  */
 record AlterPasses(
         ColumnChanges columns,
@@ -40,6 +41,11 @@ record AlterPasses(
                     && !added.isEmpty()
                     && isOnlyColumn(column.column())) {
                 afterAdding.add(setAside(column, added));
+            } else if (columnLoosenedBy(drop)
+                    .filter(name -> !directory().hasColumn(relation, name))
+                    .isPresent()) {
+                // An identity comes with the constraints.
+                (drop instanceof ObjectStatement.DropIdentity ? left : afterAdding).add(drop);
             } else {
                 single.accept(drop);
             }
@@ -91,10 +97,16 @@ record AlterPasses(
     private static boolean isDrop(ObjectStatement.Action action) {
         return action instanceof ObjectStatement.DropColumn
                 || action instanceof ObjectStatement.DropConstraint
-                || action instanceof ObjectStatement.DropNotNull
-                || action instanceof ObjectStatement.DropIdentity
-                || (action instanceof ObjectStatement.SetDefault set
-                        && set.text().isEmpty());
+                || columnLoosenedBy(action).isPresent();
+    }
+
+    private static Optional<String> columnLoosenedBy(ObjectStatement.Action action) {
+        return switch (action) {
+            case ObjectStatement.DropNotNull drop -> Optional.of(drop.column());
+            case ObjectStatement.DropIdentity drop -> Optional.of(drop.column());
+            case ObjectStatement.SetDefault set when set.text().isEmpty() -> Optional.of(set.column());
+            default -> Optional.empty();
+        };
     }
 
     private static <T> List<T> take(List<ObjectStatement.Action> actions, Class<T> kind) {

@@ -332,13 +332,13 @@ final class VisibleObjects {
         return Objects.requireNonNull(schemas.get(name.schema())).oid();
     }
 
-    /** An owner sees all the grants on an object, and anyone else those that reach them. */
+    /** An owner sees all the grants on an object, and anyone else those that reach them. The owner's own are shown too, or a dump would revoke them. */
     private Details visibleDetails(CatalogObject object) {
         Details all = NameConstants.respelled(directory.details(object), state);
         return permissions.owns(object)
                 ? all
                 : all.withGrants(all.grants().stream()
-                                .filter(grant -> permissions.actsAs(grant.grantee()))
+                                .filter(grant -> grant.grantee() == all.owner() || permissions.actsAs(grant.grantee()))
                                 .toList())
                         .withGuards(guards -> guards.keepingColumnGrants(
                                 listed -> permissions.actsAs(listed.grant().grantee())));

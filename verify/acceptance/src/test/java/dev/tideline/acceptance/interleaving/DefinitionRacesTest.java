@@ -8,8 +8,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -128,6 +130,62 @@ class DefinitionRacesTest {
     }
 
     @Test
+    void aLoneSetvalIsRunAgain() throws SQLException, InterruptedException, ExecutionException {
+        cluster.execute(0, "CREATE TABLE counted (id bigserial, n int); INSERT INTO counted (n) VALUES (0)");
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            Future<Void> setter = threads.submit(() -> {
+                for (int round = 1; round <= 30; round++) {
+                    cluster.execute(0, "SELECT setval('counted_id_seq', %d)".formatted(round * 1_000_000));
+                }
+                return null;
+            });
+            Callable<Void> writer = () -> {
+                try (Connection client = cluster.connect(0)) {
+                    while (!setter.isDone()) {
+                        run(client, "INSERT INTO counted (id, n) VALUES (0, 1)");
+                    }
+                }
+                return null;
+            };
+            threads.invokeAll(Collections.nCopies(3, writer));
+            setter.get();
+        }
+        assertFails("22012", () -> cluster.execute(0, "SELECT setval('counted_id_seq', 5); SELECT 1 / 0"));
+        assertFails("42P01", () -> cluster.execute(0, "SELECT setval('counted_id_seq', 5), setval('missing_seq', 5)"));
+        assertThat(cluster.query(0, "INSERT INTO counted (n) VALUES (2) RETURNING id"))
+                .containsExactly("30000001");
+    }
+
+    @Test
+    void setvalSetsACounterThatIsUnusedOnlyInItsSnapshot() throws SQLException {
+        cluster.execute(0, "CREATE TABLE fresh (id serial, n int); CREATE TABLE rival (id serial, n int)");
+        String begin = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+        cluster.execute(0, begin, "SELECT setval('fresh_id_seq', 100)", "SELECT setval('fresh_id_seq', 200)", "COMMIT");
+        assertThat(cluster.query(0, "INSERT INTO fresh (n) VALUES (1) RETURNING id"))
+                .containsExactly("201");
+        try (Connection block = cluster.connect(0)) {
+            run(block, begin, "TABLE rival");
+            cluster.execute(0, "INSERT INTO rival (n) VALUES (1)");
+            assertFails("40001", () -> run(block, "SELECT setval('rival_id_seq', 100)", "COMMIT"));
+        }
+    }
+
+    @Test
+    void aNewColumnMayLoseWhatItWasAddedWith() throws SQLException {
+        cluster.execute(
+                0,
+                "CREATE TABLE grown (gone int, kept int)",
+                "ALTER TABLE grown ADD n int GENERATED ALWAYS AS IDENTITY, ALTER n DROP IDENTITY",
+                "INSERT INTO grown VALUES (1, 1, 1)",
+                "ALTER TABLE grown ADD a int NOT NULL DEFAULT 7, ALTER a DROP DEFAULT, ALTER a DROP NOT NULL",
+                "ALTER TABLE grown DROP gone, ADD gone int DEFAULT 8, ALTER gone DROP DEFAULT",
+                "INSERT INTO grown (kept, n) VALUES (2, 2)");
+        assertThat(cluster.query(0, "SELECT concat(kept, ':', a, gone) FROM grown"))
+                .containsExactlyInAnyOrder("1:78", "2:");
+        assertFails("42703", () -> cluster.execute(0, "ALTER TABLE grown ADD b int, ALTER c DROP DEFAULT"));
+    }
+
+    @Test
     void blocksThatOnlyAppendLockNothingAtTheirCommits() throws SQLException {
         cluster.execute(0, "CREATE TABLE appended (id serial, note text)");
         try (Connection first = cluster.connect(0);
@@ -206,6 +264,25 @@ class DefinitionRacesTest {
     void noViewRestsOnAKeyThatCouldBeDropped() throws SQLException {
         cluster.execute(0, "CREATE TABLE named (id int PRIMARY KEY, name text)", "SELECT name FROM named GROUP BY id");
         assertFails("0A000", () -> cluster.execute(0, "CREATE VIEW names AS SELECT name FROM named GROUP BY id"));
+    }
+
+    @Test
+    void aReaderSeesThatTheOwnerHasNotLostItsRights() throws SQLException {
+        cluster.execute(
+                0,
+                "CREATE USER nightly IN ROLE reader; CREATE USER clerk",
+                "CREATE SCHEMA books AUTHORIZATION ada; GRANT USAGE ON SCHEMA books TO nightly, clerk",
+                "CREATE TABLE books.ledger (n int); ALTER TABLE books.ledger OWNER TO ada",
+                "GRANT SELECT ON books.ledger TO nightly, clerk");
+        try (Connection reader = cluster.connect(0)) {
+            run(reader, "SET ROLE nightly");
+            assertThat(TestCluster.query(reader, """
+                            SELECT relacl FROM pg_class WHERE relname = 'ledger'
+                            UNION ALL SELECT nspacl FROM pg_namespace WHERE nspname = 'books'"""))
+                    .hasSize(2)
+                    .allSatisfy(list ->
+                            assertThat(list).contains("ada=", "nightly=").doesNotContain("clerk"));
+        }
     }
 
     @Test

@@ -1,0 +1,17 @@
+# A reader's dump locked the owner out
+
+Status: open
+
+In short: The owner now keeps its rights, but others' grants are still left out.
+
+2027-01-10. Found by an independent model review of the fixes to policies and dumps.
+
+**How it showed.** A login with only `SELECT` dumped a schema. After the restore, its owner and another grantee got `42501`.
+
+**Cause.** Only an owner sees all of an object's grants. pg_dump took the owner's missing entry for a revocation.
+
+**Fix.** Everyone who sees an object sees its owner's own grants.
+
+**Still open.** Others' grants and default privileges stay hidden, so such a dump lacks them. PostgreSQL shows them to all, which here would tell every reader who has access to what.
+
+**Test.** `DefinitionRacesTest.aReaderSeesThatTheOwnerHasNotLostItsRights`, and `OpenCatalogIssuesTest.aReaderSeesTheGrantsThatADumpNeeds`, which is expected to fail.
