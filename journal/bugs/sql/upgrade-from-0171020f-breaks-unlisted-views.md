@@ -14,4 +14,4 @@ In short: two forms changed their meaning, and the dialect stayed.
 
 **Test.** `OldSelectsTest`, with each release's own answers.
 
-**Cost.** Each node parses each view once more. If both meanings fit alike, today's holds: that takes a view that names or renames its columns, and sorts by such a subquery's name.
+**Cost.** Each node parses each view once more. If both meanings fit alike, today's holds, which [can be wrong](upgrade-from-0171020f-silently-changes-a-view.md).

@@ -1,0 +1,15 @@
+# Those who left under b35764360 have no groups to keep
+
+Status: open
+
+In short: Their views still fail.
+
+2027-01-10. Found by the model that made the fix which left it open.
+
+**How it showed.** By reading. A view whose owner read through a linked group, and left the directory before the upgrade, gives `42501`.
+
+**Cause.** That release forgot a leaver's groups, so [the fix](leavers-views-stop-working-for-everyone.md) has none to keep.
+
+**Not tried.** Neither the catalog nor the directory has them any more.
+
+**Test.** None: it needs a new archive of b35764360.

@@ -1,0 +1,95 @@
+package dev.tideline.acceptance.interleaving;
+
+import static dev.tideline.acceptance.interleaving.DefinitionRacesTest.failure;
+import static dev.tideline.acceptance.interleaving.DefinitionRacesTest.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.KnownIssue;
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.catalog.state.CatalogLock;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The open bugs of definitions and locks. */
+class OpenCatalogIssuesTest {
+    @AutoClose
+    private static final TestCluster CLUSTER = TestCluster.start(1, "1g");
+
+    @Test
+    @KnownIssue(name = "aliased-join-keeps-an-old-whole-row", failsWith = "rows of the printed view")
+    void aPrintedViewHasTheWholeRowsThatTheViewHas() throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE a AS SELECT 1 AS x; CREATE TABLE b AS SELECT 2 AS y",
+                "CREATE VIEW pairs AS SELECT j.x, j.y FROM (a JOIN b ON to_jsonb(a) ->> 'later' IS NULL) j",
+                "ALTER TABLE a ADD later int DEFAULT 3");
+        String printed =
+                CLUSTER.query(0, "SELECT pg_get_viewdef('pairs'::regclass)").getFirst();
+        assertThat(CLUSTER.query(0, printed)).as("rows of the printed view").isEqualTo(CLUSTER.query(0, "TABLE pairs"));
+    }
+
+    @Test
+    @KnownIssue(name = "readers-dump-locks-the-owner-out", failsWith = "the grants that a reader would dump")
+    void aReaderSeesTheGrantsThatADumpNeeds() throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE USER clerk; CREATE USER nightly IN ROLE reader",
+                "CREATE TABLE books (n int); GRANT SELECT ON books TO clerk, nightly");
+        try (Connection reader = CLUSTER.connect(0)) {
+            run(reader, "SET ROLE nightly");
+            assertThat(TestCluster.query(reader, "SELECT relacl FROM pg_class WHERE relname = 'books'")
+                            .getFirst())
+                    .as("the grants that a reader would dump")
+                    .contains("clerk=");
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "write-passes-a-lock-on-its-source", failsWith = "the write beside the lock")
+    void aWriteWaitsForALockOnATableThatItReads() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE source AS SELECT 1 AS n; CREATE TABLE target (n int)");
+        try (Connection holder = CLUSTER.connect(0);
+                Connection writer = CLUSTER.connect(0)) {
+            run(holder, "BEGIN", "LOCK source IN ACCESS EXCLUSIVE MODE");
+            assertThat(failure(writer, "SET lock_timeout = '1s'", "INSERT INTO target SELECT n FROM source"))
+                    .as("the write beside the lock")
+                    .contains("55P03");
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "fourteen-users-take-every-lock", failsWith = "locks of user 15")
+    void everyUserGetsALock() {
+        CatalogState state = CatalogState.EMPTY;
+        long id = 0;
+        for (long user = 1; user <= 15; user++) {
+            int taken = 0;
+            for (; ; taken++) {
+                id++;
+                CatalogLock lock = new CatalogLock(
+                        id,
+                        user,
+                        0,
+                        CatalogLock.Kind.ADVISORY,
+                        id,
+                        CatalogLock.Mode.EXCLUSIVE,
+                        false,
+                        0,
+                        Optional.of(user),
+                        false);
+                CatalogState.Step step = state.apply(new Command.TakeLock(lock, true), 0);
+                if (step.outcome() instanceof Outcome.Refused) {
+                    break;
+                }
+                state = step.state();
+            }
+            assertThat(taken).as("locks of user " + user).isPositive();
+        }
+    }
+}
