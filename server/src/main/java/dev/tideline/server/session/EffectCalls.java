@@ -69,9 +69,8 @@ public record EffectCalls(Statement.Query query, List<SelectItem> outputs) {
     /** @param place its column in {@link #query}, or that of its call's first argument */
     private record Output(int place, Optional<SelectItem> call) {}
 
-    /** Gives the call's value. */
+    /** Gives the call's value. It is told whether the statement makes no other call. */
     interface Action {
-        /** @param isOnlyCall whether the statement makes no other */
         @Nullable
         Object apply(Effect effect, List<@Nullable Object> arguments, boolean isOnlyCall);
     }

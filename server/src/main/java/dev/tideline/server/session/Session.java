@@ -170,7 +170,7 @@ public final class Session implements AutoCloseable {
         return open(request, () -> false);
     }
 
-    /** @param isLast as for {@link #execute}. Only a query that writes, by setval, asks. */
+    /** Likewise. Only a query that writes, by setval, asks whether it is the last: see {@link #execute}. */
     public Optional<Rows> open(Request request, BooleanSupplier isLast) {
         beginStatement(request.statement());
         if (!mayOvertakeInserts(request.statement())) {
