@@ -55,8 +55,9 @@ final class PendingMessages {
 
     /** For a poll that found no room. Takes where the partitions end, and is empty if none is known to have more. */
     Optional<SqlException> unfetched(String source, Map<Integer, Long> ends) {
-        List<Integer> behind = ends.keySet().stream()
-                .filter(partition -> next(partition) < ends.get(partition))
+        List<Integer> behind = ends.entrySet().stream()
+                .filter(end -> next(end.getKey()) < end.getValue())
+                .map(Map.Entry::getKey)
                 .sorted()
                 .toList();
         if (behind.isEmpty()) {
