@@ -213,6 +213,26 @@ class DrainTest {
         await("the holders say so", () -> scarcePast() == 0);
     }
 
+    @Test
+    void norWhileEveryHolderOfAFileOfThePastIsDown() {
+        cluster.catalog.apply(new Command.KeepPast()).orThrow();
+        Segment file = segments().stream()
+                .filter(segment -> segment.replicas().contains(LEAVER))
+                .findAny()
+                .orElseThrow();
+        cluster.catalog.apply(new Command.DropTable("t")).orThrow();
+        file.replicas().forEach(cluster::stop);
+        cluster.catalog.apply(new Command.Drain(LEAVER)).orThrow();
+
+        letBeatsPass(400);
+        assertThat(duty()).isEqualTo(Duty.DRAINING);
+
+        file.replicas().stream().filter(node -> node != LEAVER).forEach(cluster::start);
+        await("the drain has ended", () -> duty() == Duty.DRAINED);
+        assertThat(othersThatHold(Path.of(SegmentStore.fileName(file.id(), file.checksum()))))
+                .isGreaterThanOrEqualTo(3);
+    }
+
     private long scarcePast() {
         return IntStream.range(0, LEAVER)
                 .mapToLong(node -> cluster.node(node).disks().getFirst().scarcePast())

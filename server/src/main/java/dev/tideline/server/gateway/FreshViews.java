@@ -7,6 +7,8 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.TableSnapshot;
@@ -151,6 +153,12 @@ final class FreshViews {
                         return new KeptRollups.Groups(merged.states(), rows, bytes);
                     })
                     .filter(groups -> groups.bytes() <= KeptRollups.MAX_BYTES_OF_ONE);
+        } catch (SqlException failure) {
+            // Each state is a copy, so they may not fit where the query as written does.
+            if (failure.state() != SqlState.RESOURCE_LIMIT) {
+                throw failure;
+            }
+            return Optional.empty();
         }
     }
 }

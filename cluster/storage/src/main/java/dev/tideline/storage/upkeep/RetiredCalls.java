@@ -1,6 +1,7 @@
 package dev.tideline.storage.upkeep;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.cluster.PeerHealth;
@@ -107,8 +108,16 @@ final class RetiredCalls {
         return new Census(holders, silent, horizon, oldestAllowed);
     }
 
-    /** Whether every node that is up says so. Blocks. */
+    /** Whether every node that is up says so. If all of a file's holders may be down, none can, until that past is over. Blocks. */
     boolean canAllDoWithout(int leaver, long version) {
+        long down = catalog.local().members().stream()
+                .filter(member -> member.duty() != Member.Duty.DRAINED && !peers.isUp(member.number()))
+                .count();
+        if (down >= catalog.copies()
+                && !KeptPast.window(catalog.local()).isZero()
+                && pins.horizonOfThoseHeard() < version) {
+            return false;
+        }
         byte[] request = REQUESTS.encode(new CanDoWithout(leaver, version));
         List<CompletableFuture<Boolean>> replies = catalog.local().members().stream()
                 .map(Member::number)

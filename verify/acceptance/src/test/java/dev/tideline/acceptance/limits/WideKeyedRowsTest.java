@@ -157,6 +157,15 @@ class WideKeyedRowsTest {
                 .containsExactly("9000|576000000");
     }
 
+    @Test
+    void soIsOneWhoseMaximaDo() throws SQLException {
+        cluster.execute(
+                2,
+                "CREATE MATERIALIZED VIEW maxima AS SELECT id, max(terms) AS terms FROM shipments JOIN carriers USING (carrier) GROUP BY 1");
+        assertThat(cluster.query(2, "SELECT count(*), sum(length(terms)) FROM maxima"))
+                .containsExactly("9000|576000000");
+    }
+
     /** No row may have been lost, doubled or cut. */
     private static long scans() throws SQLException {
         assertThat(cluster.query(0, "SELECT count(*), sum(length(manifest)) FROM wide"))

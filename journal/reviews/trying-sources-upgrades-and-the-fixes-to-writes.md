@@ -1,0 +1,34 @@
+# Trying sources, upgrades and the fixes to writes
+
+Status: current
+
+In short: eight independent model reviews made 43 finds, and 21 of them were in the day's own fixes or beside them.
+
+2027-01-10. Three reviews tried the build that added sources, functions and enums. Five more each tried a family of fixes. All ran real nodes, on a busy machine. Each find has its file among [the bugs](../bugs/README.md).
+
+| what was tried | finds | what held |
+|---|--:|---|
+| keys, purges, shared scans, sort keys | 4 | 13,902 transactions under 14 kinds of fault, against about 35 promises. 805 answers on throttled disks. |
+| sources, functions, enums | 12 | 75,660 messages through kills, pauses and migrations, each saved once. |
+| salvage, overrides, backups, upgrades | 6 | 17 overrides. 5,000 writes on a secured cluster with cut links, and seven restores. |
+| the fixes to values and sources | 5 | 120,000 messages through two kills, and 636 copied tables. |
+| the fixes to writes and locks | 6 | 900 wide upserts against PostgreSQL. |
+| the fixes to `ALTER` | 4 | 45,000 statements that b35764360 had logged replayed alike. |
+| the fixes to policies, dumps and rights | 4 | 500 views and policies through an upgrade and a dump. No hidden row was shown. |
+| the fixes to drains, elections and memory | 2 more | A drill with seed 770413. |
+
+## What we learned
+- **The worst two came from mending a catalog rule.** The log holds refused commands too, so a changed verdict undid a committed block, or ran a refused `DROP`, during the upgrade. Neither raised an alarm: a bookmark that is behind the replayed tip is compared only by its leader, and not by its hash. That gap is still there.
+- **Nine finds were made by the fixes themselves.** One small convenience, a guess at a key's member, deleted other rows.
+- **Random faults again lost nothing.** Every loss came from reading the code.
+
+The reviews also compared each test that was replaced or changed with its old form. They found one weaker, `StoredFeatures`, which has its checks back, and that nothing now asserts how a foreign key's `CASCADE` is listed.
+
+## Leads that nobody followed
+- A drain was unfinished after 320 s, while a gateway was paused and nodes restarted.
+- A tight loop of `CREATE INDEX` and `SET DEFAULT` held up lone inserts for 12 s.
+- `status` may stay `DEGRADED` for the whole of `keep_history` after `SALVAGE ... ACCEPT LOSS`.
+- Converting a column to text got `42883` where a check compared it with a decimal.
+- An enum's labels can be read without `USAGE` on its schema.
+- `ST_Covers` differs from PostGIS within rounding of an edge, and across an edge that two parts share.
+- Not tried: sources with cut links, TLS or Kafka's transactions; keepers on 32 nodes; real MinIO; real mounts and power cuts after their fixes.
