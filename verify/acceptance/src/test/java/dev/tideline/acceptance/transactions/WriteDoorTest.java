@@ -64,6 +64,30 @@ class WriteDoorTest {
     }
 
     @Test
+    void aBlockGoesOnAfterItHasRolledBackAKey() throws IOException {
+        ok(one, "CREATE TABLE yards (id int PRIMARY KEY)");
+        ok(one, "BEGIN; SAVEPOINT s; ALTER TABLE yards ADD code int UNIQUE; INSERT INTO yards VALUES (1, 1)");
+        ok(one, "ROLLBACK TO s; INSERT INTO yards VALUES (2)");
+        assertThat(one.query("TABLE yards; COMMIT")).isEqualTo("(2), SELECT 1, COMMIT, I");
+    }
+
+    @Test
+    void aRowThatGaveWayToItsOwnBlockIsNotLostWhenThatChanges() throws IOException {
+        ok(one, "CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE); INSERT INTO codes VALUES (1, 10), (5, 50)");
+        String bump = "BEGIN; INSERT INTO codes VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET code = codes.code + 1";
+        ok(one, bump);
+        assertThat(one.query("INSERT INTO codes VALUES (2, 11) ON CONFLICT DO NOTHING")).isEqualTo("INSERT 0 0, T");
+        ok(other, "UPDATE codes SET code = 20 WHERE id = 1");
+        assertThat(one.query("COMMIT")).isEqualTo("error 40001, I");
+
+        ok(one, bump);
+        assertThat(one.query("INSERT INTO codes VALUES (2, 21) ON CONFLICT DO NOTHING")).isEqualTo("INSERT 0 0, T");
+        assertThat(one.query("INSERT INTO codes VALUES (5, 0) ON CONFLICT DO NOTHING")).isEqualTo("INSERT 0 0, T");
+        ok(other, "DELETE FROM codes WHERE id = 5");
+        assertThat(one.query("COMMIT; TABLE codes")).isEqualTo("COMMIT, (1|21), SELECT 1, I");
+    }
+
+    @Test
     void aDuplicateIsReportedBeforeAnythingElseRuns() throws IOException {
         ok(one, "CREATE TABLE depots (id int PRIMARY KEY); INSERT INTO depots VALUES (1)");
         for (String next : List.of(
@@ -121,6 +145,66 @@ class WriteDoorTest {
         });
         assertThat(cluster.query(0, "SELECT count(*), count(DISTINCT id) FROM tickets"))
                 .containsExactly("60|60");
+    }
+
+    @Test
+    void withoutABeginOnlyABlindWriteCanComeAfterALockThatPassedIt() throws IOException, SQLException {
+        String both = "INSERT INTO passed VALUES (1), (2) ON CONFLICT DO NOTHING";
+        String second = "INSERT INTO passed VALUES (2)";
+        for (List<String> reading : List.of(
+                List.of("TRUNCATE passed", second),
+                List.of(both, "TABLE passed"),
+                List.of("INSERT INTO passed VALUES (1) ON CONFLICT DO NOTHING", second))) {
+            assertThat(passedByALock(reading)).as("%s", reading).endsWith("error 40001, I");
+            assertThat(cluster.query(0, "SELECT id FROM passed ORDER BY 1")).containsExactly("1", "3");
+        }
+        assertThat(passedByALock(List.of(
+                        second + " ON CONFLICT DO NOTHING", "INSERT INTO passed SELECT generate_series(4, 4)")))
+                .doesNotContain("error");
+        assertThat(cluster.query(0, "SELECT id FROM passed ORDER BY 1")).containsExactly("1", "2", "3", "4");
+    }
+
+    /** Runs them as one transaction, which waits before its commit while another writes under a lock. */
+    private String passedByALock(List<String> statements) throws IOException, SQLException {
+        ok(one, "DROP TABLE IF EXISTS passed; CREATE TABLE passed (id int PRIMARY KEY); INSERT INTO passed VALUES (1)");
+        ok(other, "SELECT pg_advisory_lock(41)");
+        one.post('Q', String.join("; ", statements) + "; SELECT pg_advisory_xact_lock(41)\0");
+        awaitAWaiter();
+        ok(other, "BEGIN; LOCK passed; INSERT INTO passed VALUES (3); COMMIT; SELECT pg_advisory_unlock(41)");
+        return one.awaitReady();
+    }
+
+    @Test
+    void aCommitThatWaitsForALockStandsInNoOtherLocksWay() throws Exception {
+        ok(one, "CREATE TABLE shelves AS SELECT 10 AS n");
+        for (String key : List.of("", " PRIMARY KEY")) {
+            ok(one, "DROP TABLE IF EXISTS orders; CREATE TABLE orders (id int" + key + ")");
+            ok(one, "BEGIN; INSERT INTO orders VALUES (1); UPDATE shelves SET n = n - 1");
+            other.post('Q', "BEGIN; LOCK orders, shelves; TABLE orders; COMMIT\0");
+            awaitAWaiter();
+            ok(one, "COMMIT");
+            assertThat(other.awaitReady()).doesNotContain("error");
+            assertThat(cluster.query(0, "TABLE orders")).containsExactly("1");
+        }
+        assertThat(cluster.query(0, "TABLE shelves")).containsExactly("8");
+    }
+
+    @Test
+    void aDeadlockIsFoundWhereverAWriteWaits() throws Exception {
+        String insert = "INSERT INTO chores VALUES (1)";
+        ok(one, "CREATE TABLE chores (id int); SET lock_timeout = '40s'; SELECT pg_advisory_lock(51)");
+        for (boolean isBlock : new boolean[] {false, true}) {
+            if (isBlock) {
+                ok(one, "BEGIN; " + insert);
+            }
+            other.post('Q', "BEGIN; LOCK chores; SELECT pg_advisory_xact_lock(51); COMMIT\0");
+            awaitAWaiter();
+            assertThat(one.query(isBlock ? "COMMIT" : insert)).isEqualTo("error 40P01, I");
+            ok(one, "SELECT pg_advisory_unlock(51)");
+            assertThat(other.awaitReady()).doesNotContain("error");
+            ok(one, "SELECT pg_advisory_lock(51)");
+        }
+        assertThat(cluster.query(0, "TABLE chores")).isEmpty();
     }
 
     @Test
@@ -326,6 +410,24 @@ class WriteDoorTest {
     }
 
     @Test
+    void upkeepIsNoRivalOfAnUpsertInParts() throws Exception {
+        ok(one, "CREATE TABLE bins (k int PRIMARY KEY, v int)");
+        ok(one, "INSERT INTO bins SELECT g, 0 FROM generate_series(1, 3000) g");
+        ok(one, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM bins");
+        String segments = "SELECT segment FROM system.replicas WHERE table_name = 'bins'";
+        List<String> before = cluster.query(0, segments);
+        ok(other, "DELETE FROM bins WHERE k > 100");
+        for (int key = -1; key > -300 && cluster.query(0, segments).containsAll(before); key--) {
+            ok(other, "INSERT INTO bins VALUES (" + key + ", 0)");
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+        }
+        ok(one, """
+                INSERT INTO bins SELECT g, 0 FROM generate_series(1, 80000) g WHERE g NOT BETWEEN 101 AND 3000 ORDER BY g
+                ON CONFLICT (k) DO UPDATE SET v = bins.v + 1""");
+        assertThat(one.query("SELECT sum(v) FROM bins; COMMIT")).isEqualTo("(100), SELECT 1, COMMIT, I");
+    }
+
+    @Test
     void aRepeatThatItsFirstTryOvertakesIsNoDuplicate() throws IOException {
         ok(one, "CREATE TABLE overtaken (id int PRIMARY KEY, v int)");
         for (WireSession session : List.of(one, other)) {
@@ -363,6 +465,12 @@ class WriteDoorTest {
             LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
         }
         LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+    }
+
+    private static void awaitAWaiter() throws SQLException {
+        while (cluster.query(0, "SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+        }
     }
 
     private static boolean isRunning(String sql) throws SQLException {
