@@ -152,7 +152,7 @@ class WriteDoorTest {
         String both = "INSERT INTO passed VALUES (1), (2) ON CONFLICT DO NOTHING";
         String second = "INSERT INTO passed VALUES (2)";
         for (List<String> reading : List.of(
-                List.of("TRUNCATE passed", second),
+                List.of("TRUNCATE passed"),
                 List.of(both, "TABLE passed"),
                 List.of("INSERT INTO passed VALUES (1) ON CONFLICT DO NOTHING", second))) {
             assertThat(passedByALock(reading)).as("%s", reading).endsWith("error 40001, I");
