@@ -74,7 +74,6 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
         correction.privileges().forEach(needed -> view.names().content(statement.table(), needed));
         Table table = target.table();
         Plan plan = planner.plan(statement, view.context(request));
-        write.noteSource(plan);
         if (correction.addsRows()) {
             plan = target.checks()
                     .guarding(

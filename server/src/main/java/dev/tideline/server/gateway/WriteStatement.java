@@ -59,11 +59,9 @@ record WriteStatement(
                                 table, Optional.of(view.committed()).filter(_ -> !view.mayBeOld()), mayRead));
     }
 
-    /** Call for each plan whose rows are written. */
+    /** For an INSERT. Its plan shows whether it reads, where its syntax only suggests that. */
     void noteSource(Plan plan) {
-        if (!Queries.tablesOf(plan).isEmpty()) {
-            caller.settings().locks().noteReadingWrite();
-        }
+        caller.settings().locks().noteSource(!Queries.tablesOf(plan).isEmpty());
     }
 
     void define(Command command) {

@@ -96,6 +96,7 @@ final class Writes {
             keys.flush();
         }
         caller.settings().locks().requireHeld();
+        caller.settings().locks().noteStatement();
         long startNanos = System.nanoTime();
         for (int attempt = 1; ; attempt++) {
             if (deletes) {

@@ -152,6 +152,9 @@ public final class KeyedWrites implements AutoCloseable {
         }
         waiting.forEach((table, rows) -> hold(table, rows.hasUpserts() ? rows.hashes() : NO_KEYS));
         for (WaitingInserts rows : waiting.values()) {
+            if (rows.hasUpserts() || !rows.canAllBeResolvedAgain()) {
+                caller.settings().locks().noteReadingWrite();
+            }
             try {
                 writeForGood(rows);
             } catch (RowAllowance.Exceeded _) {
@@ -213,6 +216,9 @@ public final class KeyedWrites implements AutoCloseable {
     public Outcome commit() {
         try (changes;
                 KeyedWrites _ = this) {
+            if (!waiting.values().stream().allMatch(WaitingInserts::canAllBeResolvedAgain)) {
+                caller.settings().locks().noteReadingWrite();
+            }
             return commitInGroup().orElseGet(this::commitAlone);
         }
     }

@@ -88,6 +88,7 @@ public final class WaitingInserts {
     /** The one committed content in which all keys so far were looked up, if there is one. */
     private WeakReference<@Nullable TableSnapshot> basis = new WeakReference<>(null);
 
+    private boolean hasDroppedAny;
     private int resolved;
     private long rows;
     private long bytes;
@@ -141,6 +142,10 @@ public final class WaitingInserts {
 
     boolean isResolved() {
         return resolved == entries.size();
+    }
+
+    boolean canAllBeResolvedAgain() {
+        return !hasDroppedAny && entries.stream().noneMatch(WaitingInserts::hasDoneNothing);
     }
 
     boolean hasUpserts() {
@@ -227,7 +232,7 @@ public final class WaitingInserts {
     }
 
     private void resolveAnew(KeyedSnapshot snapshot) {
-        entries.removeIf(WaitingInserts::hasDoneNothing);
+        hasDroppedAny |= entries.removeIf(WaitingInserts::hasDoneNothing);
         soFar = null;
         resolved = 0;
         List<ProposedRows> statements = statementsOf(entries);

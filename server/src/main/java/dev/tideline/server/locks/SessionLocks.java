@@ -59,6 +59,10 @@ public final class SessionLocks {
     private long taken;
     private boolean isInBlock;
     private boolean writesWhatItRead;
+
+    /** Of the latest statement that writes. It is taken to, until it has been shown not to. */
+    private boolean statementReads;
+
     private boolean hasWaited;
     private volatile boolean isAtWork = true;
     private volatile long workedNanos = System.nanoTime();
@@ -123,6 +127,7 @@ public final class SessionLocks {
      * @param snapshot the statement's, or empty if that may be older than the statement
      */
     public boolean tryToWrite(Table table, Optional<CatalogState> snapshot, boolean mayRead) {
+        statementReads |= mayRead;
         CatalogState state = snapshot.orElseGet(node().catalog::local);
         long last = state.lastLockedWrite(table.id());
         if (isStoppedIn(state, table.id())) {
@@ -144,7 +149,18 @@ public final class SessionLocks {
         awaitRelease(Set.of(table), sinceNanos);
     }
 
-    /** Call for a write that has read a table. Until then, a transaction without a BEGIN can count as coming after any lock. */
+    /** Call before each statement that writes. */
+    public void noteStatement() {
+        writesWhatItRead |= statementReads;
+        statementReads = false;
+    }
+
+    /** For an INSERT, whose plan shows this. A transaction without a BEGIN can count as coming after any lock if no write reads. */
+    public void noteSource(boolean readsTables) {
+        statementReads = readsTables;
+    }
+
+    /** Call when what an upsert has found can no longer be looked up again at the commit. */
     public void noteReadingWrite() {
         writesWhatItRead = true;
     }
@@ -153,6 +169,7 @@ public final class SessionLocks {
     public void forgetWrites() {
         writes.clear();
         writesWhatItRead = false;
+        statementReads = false;
     }
 
     /** Its commit is saved, and has released the locks that it took by itself, unless it was a repeat. */
@@ -212,7 +229,7 @@ public final class SessionLocks {
     /** Lets the commit pass its own locks. Has it refused if it has lost one, or if another's lock should have waited for it. */
     public void claimFor(WriteSet changes) {
         heldIds().forEach(id -> changes.expect(new Premise.HoldsLock(id)));
-        if (isInBlock || writesWhatItRead) {
+        if (isInBlock || writesWhatItRead || statementReads) {
             writes.values().forEach(write -> changes.expect(write.premise()));
         }
     }
