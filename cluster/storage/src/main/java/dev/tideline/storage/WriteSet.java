@@ -376,6 +376,17 @@ public final class WriteSet implements AutoCloseable {
         stage(open.values().stream().filter(write -> wanted.test(write.table())).toList());
     }
 
+    /** Stages all waiting rows, and returns the ids of the segments that this table's have gone to. */
+    public List<Long> stageAll(Table table) {
+        int first = steps.size();
+        stage(_ -> true);
+        return steps.subList(first, steps.size()).stream()
+                .filter(step -> step instanceof Append append && append.table() == table.id())
+                .flatMap(step -> step.segments().stream())
+                .map(Segment::id)
+                .toList();
+    }
+
     /** Call between statements. A client may be idle for long, so it keeps rows in memory only while there is room. */
     public void spillIfMemoryIsFull() {
         if (memory.isFull()) {

@@ -13,7 +13,6 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChecks;
-import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
@@ -32,8 +31,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * What a transaction writes to tables with keys. Small inserts and upserts wait in memory, and are resolved at the commit, in the
@@ -183,10 +180,7 @@ public final class KeyedWrites implements AutoCloseable {
     private List<Long> intoSegments(Table table, Runnable writing) {
         changes.stage(_ -> true);
         writing.run();
-        CatalogState committed = catalog.local();
-        Set<Long> before = segmentsOf(table, committed).collect(Collectors.toSet());
-        changes.stage(_ -> true);
-        return segmentsOf(table, committed).filter(id -> !before.contains(id)).toList();
+        return changes.stageAll(table);
     }
 
     /** Fails if a statement would see two rows with one key in these tables: one of this transaction's, and one that another has saved since. */
@@ -522,13 +516,6 @@ public final class KeyedWrites implements AutoCloseable {
         if (!then.columns().equals(now.columns()) || !then.keys().equals(now.keys())) {
             throw WriteSet.conflict("the columns of \"" + now.name() + "\" have changed");
         }
-    }
-
-    private Stream<Long> segmentsOf(Table table, CatalogState committed) {
-        return changes.over(committed).table(table.id()).stream()
-                .flatMap(TableSnapshot::pages)
-                .flatMap(page -> page.segments().stream())
-                .map(Segment::id);
     }
 
     private WrittenKeys keysOf(Table table) {
