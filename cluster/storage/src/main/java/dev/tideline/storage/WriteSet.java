@@ -109,6 +109,9 @@ public final class WriteSet implements AutoCloseable {
     /** The transactions whose rows these are, if this is a stream's. */
     private List<CommitMember> members = List.of();
 
+    /** No steps, since they may be others at each try of the commit. */
+    private List<Long> heldLocks = List.of();
+
     private final long beganNanos = System.nanoTime();
     private boolean hasLetUpkeepCatchUp;
     private int definitions;
@@ -161,6 +164,11 @@ public final class WriteSet implements AutoCloseable {
     /** Has the commit refused unless something still holds that a statement found {@link #over} the steps so far. */
     public void expect(Premise premise) {
         expectations.add(premise);
+    }
+
+    /** Lets the next commit pass just these locks, and has it refused if one of them is lost. */
+    public void commitUnder(List<Long> locks) {
+        heldLocks = locks;
     }
 
     /** Has the commit refused if another changes the table's definition. Each step that alters a table does so by itself. */
@@ -549,6 +557,7 @@ public final class WriteSet implements AutoCloseable {
     @Override
     public void close() {
         rollBackTo(new Mark(0, WrittenTables.NONE));
+        heldLocks = List.of();
         hasReadItsWrites = false;
         hasLetUpkeepCatchUp = false;
         appended.close();
@@ -603,7 +612,9 @@ public final class WriteSet implements AutoCloseable {
     }
 
     private List<TransactionStep> stepsToCommit() {
-        return expectations.toCommit(guards.addedTo(steps, hasWritten()));
+        List<TransactionStep> all = new ArrayList<>(expectations.toCommit(guards.addedTo(steps, hasWritten())));
+        heldLocks.forEach(id -> all.add(new TransactionStep.Expect(new Premise.HoldsLock(id))));
+        return all;
     }
 
     private void closeWrites() {

@@ -233,7 +233,7 @@ public final class KeyedWrites implements AutoCloseable {
                 return outcome;
             }
             locks.close();
-            caller.settings().locks().awaitRelease(changes.tablesWritten(), startNanos);
+            caller.settings().locks().awaitCommit(changes.tablesWritten(), startNanos);
         }
     }
 

@@ -143,10 +143,27 @@ public final class SessionLocks {
         return true;
     }
 
-    /** A block waits in the table's queue, where a deadlock is found. */
+    /** A block, or whoever has a lock that another could wait for, waits in the table's queue, where a deadlock is found. */
     public void awaitTable(long table, long sinceNanos) {
-        var _ = !isInBlock || markWrite(table, true);
+        var _ = (!isInBlock && holds.isEmpty()) || markWrite(table, true);
         awaitRelease(Set.of(table), sinceNanos);
+    }
+
+    /**
+     * For a commit that a lock on one of these tables has stopped since that time. Returns once it is worth trying again. It gives
+     * up its marks first, since a LOCK TABLE that has passed one of its writes may be waiting for another.
+     */
+    public void awaitCommit(Set<Long> tables, long sinceNanos) {
+        releaseIf(Hold::marksWrite);
+        if (holds.isEmpty()) {
+            awaitRelease(tables, sinceNanos);
+            return;
+        }
+        CatalogState state = node().catalog.local();
+        tables.stream()
+                .filter(table -> isStoppedIn(state, table))
+                .findFirst()
+                .ifPresentOrElse(table -> awaitTable(table, sinceNanos), () -> awaitRelease(Set.of(), sinceNanos));
     }
 
     /** Call before each statement that writes. */
@@ -228,7 +245,7 @@ public final class SessionLocks {
 
     /** Lets the commit pass its own locks. Has it refused if it has lost one, or if another's lock should have waited for it. */
     public void claimFor(WriteSet changes) {
-        heldIds().forEach(id -> changes.expect(new Premise.HoldsLock(id)));
+        changes.commitUnder(heldIds());
         if (isInBlock || writesWhatItRead || statementReads) {
             writes.values().forEach(write -> changes.expect(write.premise()));
         }
@@ -239,8 +256,8 @@ public final class SessionLocks {
         return holds.isEmpty() ? command : new Command.UnderLocks(heldIds(), command);
     }
 
-    /** For a write that a lock on one of these tables has stopped since that time. Returns once it is worth trying again. */
-    public void awaitRelease(Set<Long> tables, long sinceNanos) {
+    /** The catalog knows nothing of this wait, so it cannot find a deadlock in it. */
+    private void awaitRelease(Set<Long> tables, long sinceNanos) {
         NodeLocks all = node();
         boolean wasAtWork = isAtWork;
         isAtWork = false;
