@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,6 +65,7 @@ public final class KeyResolution {
 
     private final Map<Place, Row> stored = new HashMap<>();
     private final List<Row> added = new ArrayList<>();
+    private final Set<ProposedRows> metOwnUpserts = Collections.newSetFromMap(new IdentityHashMap<>());
     private final RowAllowance allowance = new RowAllowance();
     private long proposedRows;
 
@@ -120,6 +122,11 @@ public final class KeyResolution {
         return stored.keySet().stream().mapToLong(Place::segment).distinct().allMatch(isListed);
     }
 
+    /** Whether it conflicted with a row that one of these upserts wrote, which may be another when they are resolved again. */
+    boolean hasMetOwnUpsert(ProposedRows statement) {
+        return metOwnUpserts.contains(statement);
+    }
+
     List<List<Object>> addedRows() {
         return added.stream()
                 .filter(row -> !row.isReplaced)
@@ -151,6 +158,9 @@ public final class KeyResolution {
         List<List<Object>> written = new ArrayList<>();
         for (int index = 0; index < rows.size(); index++) {
             Row old = conflictOf(rows.get(index), arbiters);
+            if (old != null && old.writer != null && !old.writer.action().arbiters().isEmpty()) {
+                metOwnUpserts.add(statement);
+            }
             if (old != null && updates && isWrittenBy(statement, old) && statement.areRepeats()) {
                 List<@Nullable List<Object>> again = updatesOf(statement, List.of(rows.get(index)), arbiters);
                 lookUp(again.stream().filter(Objects::nonNull).toList(), finder);

@@ -38,6 +38,7 @@ public final class WaitingInserts {
         private final ProposedRows rows;
         private ProposedRows.Result result;
         private boolean isTold;
+        private boolean hasMetOwnUpsert;
         private Consumer<List<List<Object>>> earlyReturned = _ -> {};
 
         /** Where its rows went, if it was cut into parts. */
@@ -205,7 +206,7 @@ public final class WaitingInserts {
         }
         // A resolution that fails is of no further use.
         soFar = null;
-        take(latest, known.apply(statementsOf(latest), snapshot));
+        take(latest, known, snapshot);
         soFar = known;
     }
 
@@ -235,15 +236,15 @@ public final class WaitingInserts {
         hasDroppedAny |= entries.removeIf(WaitingInserts::hasDoneNothing);
         soFar = null;
         resolved = 0;
-        List<ProposedRows> statements = statementsOf(entries);
-        KeyResolution resolution = new KeyResolution(table, statements);
-        take(entries, resolution.apply(statements, snapshot));
+        KeyResolution resolution = new KeyResolution(table, statementsOf(entries));
+        take(entries, resolution, snapshot);
         soFar = resolution;
         basis = new WeakReference<>(snapshot.committed().orElse(null));
     }
 
+    /** One that gave way to a row of its own transaction has done nothing only for as long as that row stays the same. */
     private static boolean hasDoneNothing(Entry entry) {
-        return entry.isTold && entry.result.count() == 0;
+        return entry.isTold && entry.result.count() == 0 && !entry.hasMetOwnUpsert;
     }
 
     /** The transaction itself adds and deletes no rows of the table while some wait: {@link KeyedWrites} sees to that. */
@@ -262,13 +263,15 @@ public final class WaitingInserts {
         return entries.stream().map(entry -> entry.rows.rows()).toList();
     }
 
-    private void take(List<Entry> some, List<ProposedRows.Result> results) {
+    private void take(List<Entry> some, KeyResolution resolution, KeyedSnapshot snapshot) {
+        List<ProposedRows.Result> results = resolution.apply(statementsOf(some), snapshot);
         for (int index = 0; index < some.size(); index++) {
             Entry entry = some.get(index);
             if (entry.isTold && !entry.result.equals(results.get(index))) {
                 throw changedResult();
             }
             entry.result = results.get(index);
+            entry.hasMetOwnUpsert |= resolution.hasMetOwnUpsert(entry.rows);
         }
         resolved = entries.size();
     }
