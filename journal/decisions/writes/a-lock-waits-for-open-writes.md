@@ -21,9 +21,10 @@ The catalog keeps one number for each table that has been written under a lock: 
 | in a block, and reads (`UPDATE`, `DELETE`, `MERGE`, `TRUNCATE`, `INSERT ... SELECT`) | yes | yes |
 | in a block, and lists its rows | if the table was written under a lock in the last hour, or is locked now | yes |
 | without `BEGIN`, and reads | no | yes; one statement is run again |
-| without `BEGIN`, and lists its rows | no | no: it counts as coming after the lock |
+| without `BEGIN`, and lists its rows | no | no: it counts as coming after the lock, unless it is an upsert that cannot be resolved again at the commit |
 
 The commit itself releases such a lock. Losing it is harmless, so it may lapse, or be left out when its user has none to spare.
+A commit that must wait [gives these up](../../bugs/writes/lock-of-two-tables-stalls-on-an-ordinary-block.md), and [waits in the queue](../../bugs/writes/write-behind-a-lock-deadlocks-for-ever.md) if it holds any other lock.
 The lock that a losing statement takes by itself does not wait for these, or two large loads would deadlock over it.
 
 ## Costs

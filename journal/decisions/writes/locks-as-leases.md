@@ -19,5 +19,5 @@ Waiters are in the catalog too, which gives a fair queue, `pg_locks` and the sea
 ## Costs
 - Taking and releasing a lock are an entry each. So a statement locks by itself only after two losses and half a second, and small contended updates seldom do.
 - A lock does not wait for blocks that have written already, since the catalog knows nothing of them. Their commits wait instead, and may then conflict.
-- A writer that waits at its commit is not in the catalog's graph. Its session counts as idle, so such a deadlock ends when a lease does, after 18 s.
+- A writer that waits at its commit is not in the catalog's graph. Its session counts as idle, so such a deadlock ends when a lease does, after 18 s. That was [wrong for advisory locks](../../bugs/writes/write-behind-a-lock-deadlocks-for-ever.md), and it now waits in the queue.
 - A client that pauses in the middle of a `COPY` counts as working, and keeps its lock.

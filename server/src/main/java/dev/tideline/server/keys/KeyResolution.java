@@ -158,7 +158,9 @@ public final class KeyResolution {
         List<List<Object>> written = new ArrayList<>();
         for (int index = 0; index < rows.size(); index++) {
             Row old = conflictOf(rows.get(index), arbiters);
-            if (old != null && old.writer != null && !old.writer.action().arbiters().isEmpty()) {
+            if (old != null
+                    && old.writer != null
+                    && !old.writer.action().arbiters().isEmpty()) {
                 metOwnUpserts.add(statement);
             }
             if (old != null && updates && isWrittenBy(statement, old) && statement.areRepeats()) {

@@ -117,6 +117,11 @@ public final class WireSession implements AutoCloseable {
         socket.close();
     }
 
+    /** Has closing wait until the node's kernel knows of it. TCP may pace the hang-up that follows a large batch. */
+    void lingerOnClose() throws IOException {
+        socket.setSoLinger(true, 60);
+    }
+
     @Override
     public void close() throws IOException {
         hangUp();

@@ -76,13 +76,16 @@ class WriteDoorTest {
         ok(one, "CREATE TABLE codes (id int PRIMARY KEY, code int UNIQUE); INSERT INTO codes VALUES (1, 10), (5, 50)");
         String bump = "BEGIN; INSERT INTO codes VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET code = codes.code + 1";
         ok(one, bump);
-        assertThat(one.query("INSERT INTO codes VALUES (2, 11) ON CONFLICT DO NOTHING")).isEqualTo("INSERT 0 0, T");
+        assertThat(one.query("INSERT INTO codes VALUES (2, 11) ON CONFLICT DO NOTHING"))
+                .isEqualTo("INSERT 0 0, T");
         ok(other, "UPDATE codes SET code = 20 WHERE id = 1");
         assertThat(one.query("COMMIT")).isEqualTo("error 40001, I");
 
         ok(one, bump);
-        assertThat(one.query("INSERT INTO codes VALUES (2, 21) ON CONFLICT DO NOTHING")).isEqualTo("INSERT 0 0, T");
-        assertThat(one.query("INSERT INTO codes VALUES (5, 0) ON CONFLICT DO NOTHING")).isEqualTo("INSERT 0 0, T");
+        assertThat(one.query("INSERT INTO codes VALUES (2, 21) ON CONFLICT DO NOTHING"))
+                .isEqualTo("INSERT 0 0, T");
+        assertThat(one.query("INSERT INTO codes VALUES (5, 0) ON CONFLICT DO NOTHING"))
+                .isEqualTo("INSERT 0 0, T");
         ok(other, "DELETE FROM codes WHERE id = 5");
         assertThat(one.query("COMMIT; TABLE codes")).isEqualTo("COMMIT, (1|21), SELECT 1, I");
     }
@@ -158,10 +161,19 @@ class WriteDoorTest {
             assertThat(passedByALock(reading)).as("%s", reading).endsWith("error 40001, I");
             assertThat(cluster.query(0, "SELECT id FROM passed ORDER BY 1")).containsExactly("1", "3");
         }
-        assertThat(passedByALock(List.of(
-                        second + " ON CONFLICT DO NOTHING", "INSERT INTO passed SELECT generate_series(4, 4)")))
+        assertThat(passedByALock(List.of(second, "INSERT INTO passed SELECT generate_series(4, 4)")))
                 .doesNotContain("error");
         assertThat(cluster.query(0, "SELECT id FROM passed ORDER BY 1")).containsExactly("1", "2", "3", "4");
+
+        // With no query after them, they wait in memory until the Sync.
+        for (int key : new int[] {1, 5}) {
+            one.executeAndFlush("INSERT INTO passed VALUES (" + key + ") ON CONFLICT DO NOTHING");
+            one.executeAndFlush("INSERT INTO passed VALUES (6)");
+            ok(other, "BEGIN; LOCK passed; DELETE FROM passed; COMMIT");
+            assertThat(one.batch()).isEqualTo(key == 1 ? "error 40001, I" : "I");
+            ok(other, "INSERT INTO passed VALUES (7)");
+        }
+        assertThat(cluster.query(0, "SELECT id FROM passed ORDER BY 1")).containsExactly("5", "6", "7");
     }
 
     /** Runs them as one transaction, which waits before its commit while another writes under a lock. */
@@ -224,6 +236,7 @@ class WriteDoorTest {
                 leaver.bind("", row == 0 ? "SELECT pg_advisory_xact_lock(1)" : "INSERT INTO charges VALUES (1)");
                 leaver.send('E', "\0\0\0\0\0");
             }
+            leaver.lingerOnClose();
             leaver.post('S', "");
             while (cluster.query(0, "SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
                 ok(one, "SELECT 1");
