@@ -59,6 +59,10 @@ public final class SessionLocks {
     private long taken;
     private boolean isInBlock;
     private boolean writesWhatItRead;
+
+    /** Of the latest statement that writes. It is taken to, until it has been shown not to. */
+    private boolean statementReads;
+
     private boolean hasWaited;
     private volatile boolean isAtWork = true;
     private volatile long workedNanos = System.nanoTime();
@@ -123,6 +127,7 @@ public final class SessionLocks {
      * @param snapshot the statement's, or empty if that may be older than the statement
      */
     public boolean tryToWrite(Table table, Optional<CatalogState> snapshot, boolean mayRead) {
+        statementReads |= mayRead;
         CatalogState state = snapshot.orElseGet(node().catalog::local);
         long last = state.lastLockedWrite(table.id());
         if (isStoppedIn(state, table.id())) {
@@ -138,13 +143,41 @@ public final class SessionLocks {
         return true;
     }
 
-    /** A block waits in the table's queue, where a deadlock is found. */
+    /** A block, or whoever has a lock that another could wait for, waits in the table's queue, where a deadlock is found. */
     public void awaitTable(long table, long sinceNanos) {
-        var _ = !isInBlock || markWrite(table, true);
+        var _ = (!isInBlock && holds.isEmpty()) || markWrite(table, true);
         awaitRelease(Set.of(table), sinceNanos);
     }
 
-    /** Call for a write that has read a table. Until then, a transaction without a BEGIN can count as coming after any lock. */
+    /**
+     * For a commit that a lock on one of these tables has stopped since that time. Returns once it is worth trying again. It gives
+     * up its marks first, since a LOCK TABLE that has passed one of its writes may be waiting for another.
+     */
+    public void awaitCommit(Set<Long> tables, long sinceNanos) {
+        releaseIf(Hold::marksWrite);
+        if (holds.isEmpty()) {
+            awaitRelease(tables, sinceNanos);
+            return;
+        }
+        CatalogState state = node().catalog.local();
+        tables.stream()
+                .filter(table -> isStoppedIn(state, table))
+                .findFirst()
+                .ifPresentOrElse(table -> awaitTable(table, sinceNanos), () -> awaitRelease(Set.of(), sinceNanos));
+    }
+
+    /** Call before each statement that writes. */
+    public void noteStatement() {
+        writesWhatItRead |= statementReads;
+        statementReads = false;
+    }
+
+    /** For an INSERT, whose plan shows this. A transaction without a BEGIN can count as coming after any lock if no write reads. */
+    public void noteSource(boolean readsTables) {
+        statementReads = readsTables;
+    }
+
+    /** Call when what an upsert has found can no longer be looked up again at the commit. */
     public void noteReadingWrite() {
         writesWhatItRead = true;
     }
@@ -153,6 +186,7 @@ public final class SessionLocks {
     public void forgetWrites() {
         writes.clear();
         writesWhatItRead = false;
+        statementReads = false;
     }
 
     /** Its commit is saved, and has released the locks that it took by itself, unless it was a repeat. */
@@ -211,8 +245,8 @@ public final class SessionLocks {
 
     /** Lets the commit pass its own locks. Has it refused if it has lost one, or if another's lock should have waited for it. */
     public void claimFor(WriteSet changes) {
-        heldIds().forEach(id -> changes.expect(new Premise.HoldsLock(id)));
-        if (isInBlock || writesWhatItRead) {
+        changes.commitUnder(heldIds());
+        if (isInBlock || writesWhatItRead || statementReads) {
             writes.values().forEach(write -> changes.expect(write.premise()));
         }
     }
@@ -222,8 +256,8 @@ public final class SessionLocks {
         return holds.isEmpty() ? command : new Command.UnderLocks(heldIds(), command);
     }
 
-    /** For a write that a lock on one of these tables has stopped since that time. Returns once it is worth trying again. */
-    public void awaitRelease(Set<Long> tables, long sinceNanos) {
+    /** The catalog knows nothing of this wait, so it cannot find a deadlock in it. */
+    private void awaitRelease(Set<Long> tables, long sinceNanos) {
         NodeLocks all = node();
         boolean wasAtWork = isAtWork;
         isAtWork = false;
