@@ -15,3 +15,5 @@ In short: a statement that slept never looked for its client.
 **Test.** `WriteDoorTest.aWaitEndsWithItsClient`.
 
 **Cost.** A waiting session reads its socket four times a second.
+
+**The test failed once,** at a load of 114: the batch was saved. We found two ways by reading, proved neither, and closed both. Its wait for the batch's request could end on a request that an earlier client had left, so the batch never waited. And its close did not wait until the node had the hang-up.

@@ -231,6 +231,10 @@ class WriteDoorTest {
                 ok(one, "SELECT 1");
             }
         }
+        // Their requests may outlast their statements, and would pass for the batch's below.
+        while (!cluster.query(0, "SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
+            ok(one, "SELECT 1");
+        }
         try (WireSession leaver = new WireSession(cluster.url(0), "application_name", "batch")) {
             for (int row = 0; row < 400; row++) {
                 leaver.bind("", row == 0 ? "SELECT pg_advisory_xact_lock(1)" : "INSERT INTO charges VALUES (1)");
