@@ -15,3 +15,5 @@ In short: a dump has no list of a view's columns.
 **Test.** `RestoredDefinitionsTest`.
 
 **Cost.** None.
+
+`PsqlTest.viewsCanBeListedAndDescribed` had expected the very text that loses a column's name. It now wants the new one, and the text as written where the names agree.

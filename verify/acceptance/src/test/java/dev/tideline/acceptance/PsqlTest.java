@@ -97,7 +97,11 @@ class PsqlTest extends SharedCluster {
                 .startsWith("public|shown|view|tideline", "one|integer|||", "two|real|||")
                 .containsSubsequence("two|real|||", "public|shown|view|tideline");
         assertThat(psql(1, "\\pset tuples_only off\n\\d+ shown\n").lines())
-                .contains("View \"public.shown\"", "SELECT 1, 2::real AS two;");
+                .contains("View \"public.shown\"")
+                .endsWith("SELECT one, two FROM (", "SELECT 1, 2::real AS two", ") AS outputs (one, two);");
+        CLUSTER.execute(0, "CREATE OR REPLACE VIEW shown AS SELECT 1 AS one, 2::real AS two");
+        assertThat(psql(1, "\\pset tuples_only off\n\\d+ shown\n").lines())
+                .endsWith("SELECT 1 AS one, 2::real AS two;");
     }
 
     private static Finished psql(int node, String input, String... options) {
