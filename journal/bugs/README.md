@@ -4,6 +4,7 @@ Generated: see [the journal](../README.md).
 
 ## access
 - [A fresh view lent its rights to a function](access/a-fresh-view-lent-its-rights-to-a-function.md)
+- [A table in an aliased join keeps its old whole row in a dump](access/aliased-join-keeps-an-old-whole-row.md) (**open**): There it is printed as a subquery of its old columns.
 - [`ALTER CONNECTION` undid another's change](access/alter-connection-undoes-anothers-change.md): the twin of a bug in `ALTER LOCATION`.
 - [ALTER LOCATION put old keys back](access/alter-location-undoes-a-confirmed-change-of-keys.md)
 - [An old snapshot kept a policy's old function](access/an-old-snapshot-kept-a-policys-old-function.md)
@@ -20,6 +21,7 @@ Generated: see [the journal](../README.md).
 - [Dropping a moved table opened its past](access/dropping-a-moved-table-opens-its-past.md)
 - [A dump forgot default privileges](access/dump-forgets-default-privileges.md): `pg_default_acl` was empty.
 - [A dump let writers create in public again](access/dump-lets-writers-create-in-public-again.md): pg_dump revokes only what PostgreSQL's `public` begins with.
+- [Those who left under b35764360 have no groups to keep](access/earlier-leavers-have-no-groups.md) (**open**): Their views still fail.
 - [A leaver's views stopped working for everyone](access/leavers-views-stop-working-for-everyone.md): leaving took away the groups with whose rights her views read.
 - [A lost file of the audit trail stopped every backup](access/lost-audit-file-stops-every-backup.md): no statement could name the trail's table, not even `SALVAGE`.
 - [Many connections guess a password faster than one](access/many-connections-guess-faster.md) (**no fix**)
@@ -38,6 +40,7 @@ Generated: see [the journal](../README.md).
 - [A policy that had lost a column showed every row](access/policy-that-lost-a-column-showed-every-row.md)
 - [A view's reader could not subscribe to a sum](access/reader-cannot-subscribe-to-a-sum.md)
 - [A reader could not subscribe to a view of totals](access/reader-of-a-view-of-totals-can-no-longer-subscribe.md)
+- [A reader's dump locked the owner out](access/readers-dump-locks-the-owner-out.md) (**open**): The owner now keeps its rights, but others' grants are still left out.
 - [LOCK TABLE was missing from the audit trail](access/refused-table-lock-is-not-audited.md): Only the lookup of its table was recorded, and only if that failed.
 - [A source's rejected messages were open to every reader](access/rejected-messages-were-open-to-readers.md)
 - [A relay took over a login](access/relay-takes-over-a-login.md)
@@ -60,6 +63,7 @@ Generated: see [the journal](../README.md).
 - [Old writers kept rights that were revoked](access/upgrade-keeps-revoked-rights-of-old-writers.md)
 - [A view over a closed schema showed its hidden rows](access/view-over-a-closed-schema-shows-its-hidden-rows.md)
 - [A view read with its former owner's rights](access/view-reads-with-its-former-owners-rights.md)
+- [A viewer's group took over the dashboard](access/viewers-group-takes-over-the-dashboard.md): Defaults and limits passed through a login.
 - [A viewer's own defaults took over the dashboard](access/viewers-own-defaults-take-over-the-dashboard.md): Every role above a login counted as its group, and anyone may set her own defaults.
 
 ## catalog
@@ -81,6 +85,7 @@ Generated: see [the journal](../README.md).
 - [Elections waited for the voters that were silent](catalog/elections-wait-for-silent-voters.md): two mechanisms started elections, and a candidate of one could not vote for the other's until its own round had timed out.
 - [Enums ran out of OIDs, and their tables could not be loaded](catalog/enums-ran-out-of-oids-and-could-not-be-loaded.md)
 - [One voter's folder from an earlier cluster destroyed the catalog](catalog/folder-of-earlier-cluster-destroys-catalog.md)
+- [Fourteen users can take every lock](catalog/fourteen-users-take-every-lock.md) (**open**): Each may take half of what is left.
 - [A half-cut leader never stepped down](catalog/half-cut-leader-never-steps-down.md): the one voter that it reached took its requests for a sign of health, and backed no election.
 - [A half-sent commit outlived erasure](catalog/half-sent-commit-outlives-erasure.md)
 - [Large views stopped every voter for good](catalog/large-views-stop-cluster-for-good.md)
@@ -171,6 +176,8 @@ Generated: see [the journal](../README.md).
 - [A prepared statement gave values under each other's names](clients/prepared-statement-swaps-columns.md)
 - [A quoted time in a prepared statement followed a later zone](clients/prepared-time-literal-follows-a-later-zone.md)
 - [The proxy gave 40003 for a read](clients/proxy-gives-40003-for-a-read.md)
+- [The proxy lost an idle session that had nothing to lose](clients/proxy-loses-an-idle-session-that-has-nothing-to-lose.md): an empty temporary schema tied it, and a finished long statement could not be carried.
+- [The proxy used up a user's connection limit](clients/proxy-uses-up-a-users-connection-limit.md): its watch on each node counted as a session.
 - [R listed a table's columns in reverse](clients/r-lists-columns-in-reverse.md)
 - [A racing `IF NOT EXISTS` said "already exists"](clients/racing-if-not-exists-says-already-exists.md)
 - [`restart` stopped a node of the last release](clients/restart-stops-a-node-of-the-last-release.md)
@@ -238,6 +245,7 @@ Generated: see [the journal](../README.md).
 - [Exports did not load back the same](files/exports-do-not-load-back-the-same.md)
 - [Filters miss printed doubles after `load --create`](files/filters-miss-printed-doubles-after-create.md)
 - [A folder named `metadata` stopped the foreign tables beside it](files/folder-named-metadata-stops-other-foreign-tables.md)
+- [A foreign NUMERIC refused every fraction](files/foreign-numeric-column-refuses-every-fraction.md): it was read as a decimal of scale 0 that must not round.
 - [A foreign table read deleted rows if the log was above its S3 location](files/foreign-table-reads-deleted-rows-above-an-s3-location.md)
 - [A foreign table read the deleted rows of a folder that had become a Delta table](files/foreign-table-reads-deleted-rows-of-a-converted-folder.md)
 - [A foreign table read a Delta table's deleted rows through a link](files/foreign-table-reads-deleted-rows-through-a-link.md)
@@ -287,6 +295,7 @@ Generated: see [the journal](../README.md).
 - [A deep expression outlasted its cancel](memory/deep-expression-outlasts-its-cancel.md)
 - [Deep statements outgrew a node's memory](memory/deep-statements-outgrow-node-memory.md)
 - [Finite recursions were refused as endless](memory/finite-recursion-gets-53200.md) (**open**)
+- [A fresh view of a shared maximum could not be read](memory/fresh-view-of-a-shared-maximum-runs-out-of-memory.md): its states were written out before anything could count them.
 - [A query failed if its gateway's own disk did](memory/gateway-needs-its-own-disk.md)
 - [Two loops of the planner could not be stopped](memory/grouping-sets-and-long-joins-outlast-their-timeout.md)
 - [A huge product gave a cursor no rows](memory/huge-product-gives-a-cursor-no-rows.md) (**open**)
@@ -365,6 +374,7 @@ Generated: see [the journal](../README.md).
 
 ## sql
 - [A month of history was thirty days](sql/a-month-of-history-is-thirty-days.md)
+- [An added column could not drop its default](sql/added-column-cannot-drop-its-default.md): PostgreSQL's order of actions refused what the last release took.
 - [Adding decimals dropped digits](sql/adding-decimals-drops-digits.md)
 - [An aggregate's name took no schema](sql/aggregates-name-takes-no-schema.md)
 - [ALTER TABLE did not drop first](sql/alter-table-does-not-drop-first.md): Actions ran as written, so a new check could be dropped by its own statement.
@@ -405,7 +415,10 @@ Generated: see [the journal](../README.md).
 - [`\w` dropped the vowels of Indic words](sql/letters-are-alphabetic.md)
 - [Two calls of string_agg did not line up](sql/lists-do-not-line-up.md)
 - [Long constraint names differed from PostgreSQL's](sql/long-constraint-names-differ-from-postgresql.md): We cut a name's end, where PostgreSQL cuts the longer of its two parts.
+- [A long series in a select list gets 53200](sql/long-series-in-a-select-list-gets-53200.md) (**open**): each row's series is made as one array.
+- [A mix of lengths loses its padding](sql/mixed-lengths-lose-their-padding.md) (**open**): a value holds no padding, so an expression has one length.
 - [A column's new type read its default and checks anew](sql/new-column-type-rereads-defaults-and-checks.md): They are kept as text, in which a quoted constant takes its type from the column.
+- [A table made through NULLIF or ROLLUP forgot a precision](sql/nullif-and-rollup-forget-a-precision.md): our own NULLs were taken for ones that the query had written.
 - [An offset beside now() was ignored](sql/offset-in-a-time-literal-is-ignored.md) (**replaced**)
 - [An old regclass constant meant another table](sql/old-regclass-constant-means-another-table.md)
 - [Old views differed in powers and skipped midnights](sql/old-views-differ-in-powers-and-skipped-midnights.md)
@@ -420,6 +433,7 @@ Generated: see [the journal](../README.md).
 - [random() was drawn once for all outer rows](sql/random-is-drawn-once-for-all-rows.md)
 - [RANGE frames of months, and of days in a zone](sql/range-frames-of-months-differ.md)
 - [Rare forms of SQL gave wrong answers](sql/rare-forms-give-wrong-answers.md)
+- [Rare forms of functions and enums differed](sql/rare-forms-of-functions-and-enums-differ.md): four paths each left out one step of the usual one.
 - [A regclass constant in a view is looked up again](sql/regclass-in-a-view-is-looked-up-again.md)
 - [Regular expressions extracted other text](sql/regexp-extracts-other-text.md)
 - [RETURNING gave a longer text than was stored](sql/returning-gives-a-varchar-longer-than-was-stored.md)
@@ -443,6 +457,7 @@ Generated: see [the journal](../README.md).
 - [An upgrade changed views of 55de217c without listing them](sql/upgrade-changes-views-of-55de217c-without-listing-them.md)
 - [An upgrade changed what old defaults store](sql/upgrade-changes-what-old-defaults-store.md)
 - [The upgrade from 0171020f broke views that it did not list](sql/upgrade-from-0171020f-breaks-unlisted-views.md): two forms changed their meaning, and the dialect stayed.
+- [The upgrade from 0171020f silently changes some views](sql/upgrade-from-0171020f-silently-changes-a-view.md) (**open**): Nothing stored says which release made a view.
 - [An upgrade gave an aggregate's name to a built-in](sql/upgrade-gives-an-aggregates-name-to-a-built-in.md)
 - [An upgrade hid a table behind the catalog](sql/upgrade-hides-a-table-behind-the-catalog.md)
 - [An upgrade lost views that join a subquery to a text](sql/upgrade-loses-views-that-join-a-subquery-to-a-text.md)
@@ -456,6 +471,7 @@ Generated: see [the journal](../README.md).
 - [Tables that earlier builds made from a query still round (open)](sql/what-earlier-builds-defined.md) (**replaced**)
 - [What the type NUMERIC broke](sql/what-numeric-broke.md)
 - [WHERE did not guard a division by today's date](sql/where-no-longer-guards-a-division-by-todays-date.md)
+- [The whole row of an outer join did not follow its key](sql/whole-row-of-an-outer-join-does-not-follow-its-key.md): Its marker was no column of the table.
 - [Shapes on one meridian touched, though far apart](sql/zones-on-one-meridian-touch-though-far-apart.md): four signs of rounding noise looked like a crossing.
 
 ## storage
@@ -483,6 +499,7 @@ Generated: see [the journal](../README.md).
 - [A new cluster deleted another's backups](storage/new-cluster-expires-anothers-backups.md)
 - [A node that was refilled while it ran could not start again](storage/node-refilled-while-running-cannot-restart.md)
 - [A node with a read that hung never started](storage/node-with-a-hung-disk-never-starts.md)
+- [A rewrite's note gives away a short default](storage/note-gives-away-a-short-default.md) (**open**): its checksum of an added column's default can be tested against guesses.
 - [Notes of rewrites left with their nodes](storage/notes-of-rewrites-are-not-repaired.md)
 - [An old snapshot's files were not repaired](storage/old-snapshots-files-are-not-repaired.md)
 - [One cut link stopped all deletion](storage/one-cut-link-stops-deletion.md)
@@ -515,6 +532,7 @@ Generated: see [the journal](../README.md).
 - [A machine that is switched off keeps files from being deleted](storage/silent-machine-keeps-files.md) (**open**)
 - [Swapped disks made nodes delete every copy](storage/swapped-disks-delete-every-copy.md)
 - [A temporary table made `system.nodes` need the catalog](storage/temporary-table-hides-system-nodes-in-an-outage.md)
+- [Three leavers that were off took the past with them](storage/three-leavers-that-are-off-take-the-past.md): only nodes that were up were asked, and none of them knew of the file.
 - [Two blocks deleted one row, and a later equal row was lost](storage/two-blocks-delete-one-row-and-a-later-equal-row-is-lost.md)
 - [Two drains at once could leave four nodes up](storage/two-drains-leave-four-nodes-up.md)
 - [Two nodes ran on one folder](storage/two-nodes-share-one-folder.md)
@@ -542,13 +560,16 @@ Generated: see [the journal](../README.md).
 - [Compaction failed a REPEATABLE READ upsert](writes/compaction-fails-a-repeatable-read-upsert.md): a look at the latest state moved the block's deletes out of its own snapshot.
 - [Making sure of a table took its load id](writes/create-if-not-exists-takes-a-load-id.md) (**replaced**)
 - [DO NOTHING dropped a row whose key its block had freed](writes/do-nothing-drops-a-row-whose-key-the-block-freed.md): a replaced row that upkeep had moved was taken for another.
+- [DO NOTHING gave way to a row that was never saved](writes/do-nothing-gives-way-to-a-row-that-is-never-saved.md): a statement that had counted 0 was forgotten, even if its own block's upsert had been in its way.
 - [A duplicate key went unreported before a ROLLBACK](writes/duplicate-key-is-not-reported-in-its-batch.md): the keys of inserts were looked up only before reads, writes and commits.
 - [An empty write let a repeat drop confirmed rows](writes/empty-write-lets-a-repeat-drop-confirmed-rows.md) (**replaced**)
+- [A filtered COPY could not be repeated into an identity](writes/filtered-copy-cannot-be-repeated-into-an-identity.md): The checksum was corrected for rows that were then left out.
 - [A first DROP is called already saved](writes/first-drop-is-called-already-saved.md) (**replaced**)
 - [A first swap was called already saved](writes/first-swap-is-called-already-saved.md) (**replaced**)
 - [The first try of a load was called already saved](writes/first-try-of-a-load-is-called-already-saved.md) (**replaced**)
 - [A full identity had good messages rejected](writes/full-identity-rejects-good-messages.md): its overflow was blamed on whichever message came next.
 - [A held key stalled the inserts of other keys](writes/held-key-stalls-inserts-of-other-keys.md): a group waited for all its members' keys, and a busy block never lost one.
+- [An identity that was added again repeated a kept value](writes/identity-added-again-repeats-a-kept-value.md): Only a restart expected no new rows.
 - [An INSERT behind LOCK TABLE saved stale rows](writes/insert-behind-a-table-lock-saves-stale-rows.md): it read first, and waited afterwards.
 - [An INSERT in a block missed a confirmed ALTER](writes/insert-in-a-block-misses-a-confirmed-alter.md)
 - [INSERT ... SELECT ... RETURNING drew no trailing identity](writes/insert-select-returning-draws-no-identity.md): whether a column was left out was guessed from the plan's shape.
@@ -560,6 +581,9 @@ Generated: see [the journal](../README.md).
 - [A load id went to an unrelated write](writes/load-id-goes-to-unrelated-write.md) (**replaced**)
 - [Random histories saved a load twice](writes/load-ids-under-random-histories.md) (**replaced**)
 - [`load` said "Saved 2 rows" and added none](writes/load-says-saved-and-adds-nothing.md)
+- [A lock of two tables and an ordinary block stopped each other](writes/lock-of-two-tables-stalls-on-an-ordinary-block.md): the lock passed one of the block's writes and waited for the other, while the block's commit waited for it.
+- [A lock passed an upsert that was sent without BEGIN](writes/lock-passes-an-upsert-sent-without-begin.md): a listed upsert is blind only while all of it can still be resolved at the commit.
+- [A lone setval was not run again](writes/lone-setval-is-not-run-again.md): It never knew that it was its whole transaction.
 - [A message without one table's members was called bad](writes/message-without-its-members-is-called-bad.md): a rule against wrapped messages was applied to each table by itself.
 - [An old load id of a dropped user was saved twice](writes/old-load-id-of-a-dropped-user-is-saved-twice.md)
 - [An old load that was repeated onto a key was called unsaved](writes/old-load-repeated-onto-a-key-is-called-unsaved.md): the gateway did not know earlier releases' load ids for repeats.
@@ -598,9 +622,11 @@ Generated: see [the journal](../README.md).
 - [Reading a topic again doubled rows](writes/rereading-a-topic-doubles-rows.md): a `TRUNCATE` did not take a new start of a source for filling its table again.
 - [A restarted identity repeated a kept value](writes/restarted-identity-repeats-a-kept-value.md): Rows that came beside a restart kept their old numbers.
 - [Deletes that were rolled back made a small one conflict](writes/rolled-back-deletes-make-a-one-row-delete-conflict.md)
+- [A rolled-back key failed the rest of its block](writes/rolled-back-key-fails-the-rest-of-its-block.md): the block remembered its keys by ordinals that `ROLLBACK TO` had taken away.
 - [A rolled-back migration left a key unenforced](writes/rolled-back-migration-leaves-a-key-unenforced.md): hashes of keys were cached by ordinals, which a rollback gives back.
 - [A savepoint hid a failure from the load id](writes/savepoint-hides-a-failure-from-a-load-id.md) (**replaced**)
 - [A second key rejects a message by where its batch ends](writes/second-key-rejects-by-where-a-batch-ends.md) (**open**): only the last row for each primary key in a batch meets the other keys.
+- [Under REPEATABLE READ, setval added to the counter](writes/setval-is-ignored-under-repeatable-read.md): A counter that was unused in the snapshot was moved on by a distance.
 - [The shell left its load id behind](writes/shell-leaves-its-load-id-behind.md)
 - [A slow gateway forgot the load id in a read](writes/slow-gateway-forgets-the-load-id-in-a-read.md)
 - [A star beside an advisory lock locked another key](writes/star-beside-an-advisory-lock-locks-another-key.md): a star was counted as one column.
@@ -609,12 +635,16 @@ Generated: see [the journal](../README.md).
 - [A subscription missed upserts that shared a commit](writes/subscription-misses-upserts-that-share-a-commit.md): a group of transactions wrote only each key's last version.
 - [LOCK TABLE did not wait for an open write](writes/table-lock-does-not-wait-for-an-open-write.md): the catalog knew nothing of writes that were not committed.
 - [A tombstone deleted the row of another key](writes/tombstone-deletes-the-row-of-another-key.md): a fix guessed that a path's last step names the key's member.
+- [A lone TRUNCATE behind a lock left the holder's rows](writes/truncate-behind-a-lock-leaves-the-holders-rows.md): a write counted as blind unless it said that it read, and `TRUNCATE` did not say so.
 - [Two reloads by TRUNCATE doubled a table](writes/two-reloads-by-truncate-double-a-table.md)
 - [An undropped table drew an identity value again](writes/undropped-table-draws-an-identity-value-again.md): A block's own counter was saved as an ALTER, which a dropped table cannot take.
 - [Upserts after a large delete deleted rows that nobody named](writes/upsert-after-a-large-delete-deletes-other-rows.md): positions in a file were read as positions in the block's own copy of it.
+- [An upsert in parts conflicted with compaction](writes/upsert-in-parts-conflicts-with-compaction.md): to learn a part's segments, it laid its block over the latest catalog.
 - [Another user's load id swallowed a load](writes/user-without-role-swallows-a-load.md) (**replaced**)
+- [A deadlock of a write and an advisory lock never ended](writes/write-behind-a-lock-deadlocks-for-ever.md): lone writes and commits waited outside the catalog's graph, and relied on a lease that never lapsed.
 - [A write is called complete before it is saved (open)](writes/write-is-complete-before-its-sync.md) (**no fix**)
 - [A write was saved long after its client had hung up](writes/write-is-saved-long-after-its-client-hung-up.md): a statement that slept never looked for its client.
 - [A write lost its values when a column was rebuilt](writes/write-loses-its-values-when-a-column-is-rebuilt.md)
+- [A write passes a lock on a table that it only reads](writes/write-passes-a-lock-on-its-source.md) (**open**): Only its target's locks are asked.
 - [Dropping a renamed column hid the rename from a write](writes/write-to-a-renamed-and-dropped-column-commits-without-its-values.md)
 - [A written NULL became a swapped column's default](writes/written-null-becomes-the-default-of-a-swapped-column.md)
