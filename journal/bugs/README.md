@@ -219,6 +219,7 @@ Generated: see [the journal](../README.md).
 - [Finished relays filled the heap](coordination/finished-relays-fill-the-heap.md)
 - [A node's first query could freeze it](coordination/first-query-freezes-gateway.md)
 - [Four cut links stalled a recursion](coordination/four-cut-links-stall-a-recursion.md)
+- [A fresh view waits for partitions that it does not need](coordination/fresh-view-waits-for-partitions-it-does-not-need.md) (**open**): a gateway totals the whole view before the query starts.
 - [On 200 machines, closed seats leave a long line](coordination/full-seats-keep-queries-slow.md) (**open**)
 - [A query queued for ever if every ruling came late](coordination/late-rulings-queue-a-query-for-ever.md)
 - [A long recursion got its 58000 long after the deadline](coordination/long-recursion-misses-its-deadline.md) (**open**)
@@ -378,6 +379,7 @@ Generated: see [the journal](../README.md).
 - [Adding decimals dropped digits](sql/adding-decimals-drops-digits.md)
 - [An aggregate's name took no schema](sql/aggregates-name-takes-no-schema.md)
 - [ALTER TABLE did not drop first](sql/alter-table-does-not-drop-first.md): Actions ran as written, so a new check could be dropped by its own statement.
+- [`arg_max` of a large `jsonb` failed, and its ties go by text](sql/arg-max-of-a-large-jsonb-fails.md) (**open**): the key that settles ties was too long to make, so that fix is undone for documents.
 - [Calls of arg_max take one row](sql/arg-max-takes-one-row.md)
 - [CASE ran its subquery once for each WHEN](sql/case-runs-its-subquery-for-each-when.md)
 - [A cast of a constant declared no scale](sql/cast-of-a-constant-declared-no-scale.md)
@@ -417,6 +419,7 @@ Generated: see [the journal](../README.md).
 - [Long constraint names differed from PostgreSQL's](sql/long-constraint-names-differ-from-postgresql.md): We cut a name's end, where PostgreSQL cuts the longer of its two parts.
 - [A long series in a select list gets 53200](sql/long-series-in-a-select-list-gets-53200.md) (**open**): each row's series is made as one array.
 - [A mix of lengths loses its padding](sql/mixed-lengths-lose-their-padding.md) (**open**): a value holds no padding, so an expression has one length.
+- [A new column kept a default that was dropped](sql/new-column-keeps-a-default-that-was-dropped.md): a drop that had been put off ran before the set that was written ahead of it.
 - [A column's new type read its default and checks anew](sql/new-column-type-rereads-defaults-and-checks.md): They are kept as text, in which a quoted constant takes its type from the column.
 - [A table made through NULLIF or ROLLUP forgot a precision](sql/nullif-and-rollup-forget-a-precision.md): our own NULLs were taken for ones that the query had written.
 - [An offset beside now() was ignored](sql/offset-in-a-time-literal-is-ignored.md) (**replaced**)
@@ -488,6 +491,7 @@ Generated: see [the journal](../README.md).
 - [Drains, one at a time, lost the past](storage/drains-one-at-a-time-lose-the-past.md): a drain ended when its node was switched off, 30 seconds before anyone copied the files that only the past needs.
 - [Two drains that wait, and should](storage/drains-that-wait.md)
 - [A table dropped just after a restore was gone for good](storage/drop-just-after-a-restore-cannot-be-undone.md)
+- [An emptied leaver ended the drains of the last holders](storage/emptied-leaver-ends-the-drains-of-the-last-holders.md): a leaver that was up counted as a witness, though its disk was new.
 - [Erased rows stay in a node's memory](storage/erased-rows-stay-in-memory.md): kept broadcasts and the planner's samples never expired, so deleted rows outlived `erase_within` in the heap.
 - [Backups expired before their time](storage/expiry-deletes-backups-before-their-time.md)
 - [An expiry failed as a backup finished](storage/expiry-fails-beside-a-backup.md)

@@ -27,7 +27,7 @@ Generated: see [the journal](../README.md).
 - [Trying functions, enums and erasure](trying-functions-enums-and-erasure.md): erased rows stayed in memory, a fresh view lent its owner's rights, and a test had been eased.
 - [Trying keys, policies, shared commits and places](trying-keys-policies-and-places.md)
 - [Trying moved disks, large deletes and the console](trying-moved-disks-large-deletes-and-the-console.md)
-- [Trying sources, upgrades and the fixes to writes](trying-sources-upgrades-and-the-fixes-to-writes.md): eight independent model reviews made 43 finds, and 21 of them were in the day's own fixes or beside them.
+- [Trying sources, upgrades and the fixes to writes](trying-sources-upgrades-and-the-fixes-to-writes.md): nine independent model reviews made 46 finds, and 24 of them were in the day's own fixes or beside them.
 - [What checked commits and two racks cost](what-checked-commits-cost.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [What we had admitted, and what became of it](what-was-admitted.md)

@@ -2,9 +2,9 @@
 
 Status: current
 
-In short: eight independent model reviews made 43 finds, and 21 of them were in the day's own fixes or beside them.
+In short: nine independent model reviews made 46 finds, and 24 of them were in the day's own fixes or beside them.
 
-2027-01-10. Three reviews tried the build that added sources, functions and enums. Five more each tried a family of fixes. All ran real nodes, on a busy machine. Each find has its file among [the bugs](../bugs/README.md).
+2027-01-10. Three reviews tried the build that added sources, functions and enums. Six more each tried a family of fixes. All ran real nodes, on a busy machine. Each find has its file among [the bugs](../bugs/README.md).
 
 | what was tried | finds | what held |
 |---|--:|---|
@@ -16,10 +16,11 @@ In short: eight independent model reviews made 43 finds, and 21 of them were in 
 | the fixes to `ALTER` | 4 | 45,000 statements that b35764360 had logged replayed alike. |
 | the fixes to policies, dumps and rights | 4 | 500 views and policies through an upgrade and a dump. No hidden row was shown. |
 | the fixes to drains, elections and memory | 2 more | A drill with seed 770413. |
+| the fixes of those finds | 3 | 16 clients mixing locks, upserts, `TRUNCATE` and `setval`. |
 
 ## What we learned
 - **The worst two came from mending a catalog rule.** The log holds refused commands too, so a changed verdict undid a committed block, or ran a refused `DROP`, during the upgrade. Neither raised an alarm: a bookmark that is behind the replayed tip is compared only by its leader, and not by its hash. That gap is still there.
-- **Nine finds were made by the fixes themselves.** One small convenience, a guess at a key's member, deleted other rows.
+- **Eleven finds were made by the fixes themselves.** One small convenience, a guess at a key's member, deleted other rows.
 - **Random faults again lost nothing.** Every loss came from reading the code.
 
 The reviews also compared each test that was replaced or changed with its old form. They found one weaker, `StoredFeatures`, which has its checks back, and that nothing now asserts how a foreign key's `CASCADE` is listed.
@@ -31,4 +32,5 @@ The reviews also compared each test that was replaced or changed with its old fo
 - Converting a column to text got `42883` where a check compared it with a decimal.
 - An enum's labels can be read without `USAGE` on its schema.
 - `ST_Covers` differs from PostGIS within rounding of an edge, and across an edge that two parts share.
+- `nullif` of a `CHAR(n)` and a text keeps padding that PostgreSQL drops, and a function's `char[]` argument loses it. A foreign `NUMERIC[]` refuses a file's `DECIMAL[]`.
 - Not tried: sources with cut links, TLS or Kafka's transactions; keepers on 32 nodes; real MinIO; real mounts and power cuts after their fixes.

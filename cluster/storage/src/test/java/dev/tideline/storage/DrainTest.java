@@ -233,6 +233,24 @@ class DrainTest {
                 .isGreaterThanOrEqualTo(3);
     }
 
+    /** The one that is up may have come back with an empty disk. */
+    @Test
+    void norWhileThreeAreLeavingThoughOneOfThemIsUp() {
+        cluster.close();
+        cluster = new StorageCluster(directory.resolve("eight"), 8);
+        cluster.catalog.apply(new Command.KeepPast()).orThrow();
+        cluster.insert(0, cluster.create("t", 20), 0, 2000);
+        cluster.awaitSettled();
+        cluster.catalog.apply(new Command.DropTable("t")).orThrow();
+        List.of(5, 6, 7)
+                .forEach(node -> cluster.catalog.apply(new Command.Drain(node)).orThrow());
+        cluster.stop(5);
+        cluster.stop(LEAVER);
+
+        letBeatsPass(400);
+        assertThat(duty()).isEqualTo(Duty.DRAINING);
+    }
+
     private long scarcePast() {
         return IntStream.range(0, LEAVER)
                 .mapToLong(node -> cluster.node(node).disks().getFirst().scarcePast())

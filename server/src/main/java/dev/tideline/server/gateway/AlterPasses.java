@@ -43,9 +43,10 @@ record AlterPasses(
                 afterAdding.add(setAside(column, added));
             } else if (columnLoosenedBy(drop)
                     .filter(name -> !directory().hasColumn(relation, name))
+                    .filter(name -> actions.stream().noneMatch(action -> undoes(action, drop, name)))
                     .isPresent()) {
-                // An identity comes with the constraints.
-                (drop instanceof ObjectStatement.DropIdentity ? left : afterAdding).add(drop);
+                // Last, since an identity or a key comes with the constraints.
+                left.add(drop);
             } else {
                 single.accept(drop);
             }
@@ -98,6 +99,19 @@ record AlterPasses(
         return action instanceof ObjectStatement.DropColumn
                 || action instanceof ObjectStatement.DropConstraint
                 || columnLoosenedBy(action).isPresent();
+    }
+
+    /** Then the order would matter, so the drop is refused as in PostgreSQL. */
+    private static boolean undoes(ObjectStatement.Action action, ObjectStatement.Action drop, String column) {
+        return switch (action) {
+            case ObjectStatement.SetNotNull set ->
+                drop instanceof ObjectStatement.DropNotNull && set.column().equals(column);
+            case ObjectStatement.SetDefault set ->
+                drop instanceof ObjectStatement.SetDefault
+                        && set.text().isPresent()
+                        && set.column().equals(column);
+            default -> false;
+        };
     }
 
     private static Optional<String> columnLoosenedBy(ObjectStatement.Action action) {

@@ -108,12 +108,13 @@ final class RetiredCalls {
         return new Census(holders, silent, horizon, oldestAllowed);
     }
 
-    /** Whether every node that is up says so. If all of a file's holders may be down, none can, until that past is over. Blocks. */
+    /** Whether every node that is up says so. If all of a file's holders may be down, or leaving and wiped, none can, until that past is over. Blocks. */
     boolean canAllDoWithout(int leaver, long version) {
-        long down = catalog.local().members().stream()
-                .filter(member -> member.duty() != Member.Duty.DRAINED && !peers.isUp(member.number()))
+        long doubtful = catalog.local().members().stream()
+                .filter(member -> member.duty() == Member.Duty.DRAINING
+                        || (member.duty() != Member.Duty.DRAINED && !peers.isUp(member.number())))
                 .count();
-        if (down >= catalog.copies()
+        if (doubtful >= catalog.copies()
                 && !KeptPast.window(catalog.local()).isZero()
                 && pins.horizonOfThoseHeard() < version) {
             return false;

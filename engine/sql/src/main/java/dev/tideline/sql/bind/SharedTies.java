@@ -43,9 +43,11 @@ final class SharedTies {
         return new Measure(measure.function(), arguments);
     }
 
-    /** Of a value that does not sort as it is held, such as an enum's label. Packed intervals sort as they should. */
+    /** Of a value that does not sort as it is held, such as an enum's label. Packed intervals sort as they should, and a document's key may be too long to make. */
     private static Optional<Expression> orderOf(Expression value) {
-        return value.type().key() instanceof OrderedKey.Derived && !value.type().equals(Type.INTERVAL)
+        return value.type().key() instanceof OrderedKey.Derived
+                        && !value.type().equals(Type.INTERVAL)
+                        && value.type().kind() != Type.Kind.JSONB
                 ? Optional.of(Coercions.sortable(TypedExpression.of(value)))
                 : Optional.empty();
     }

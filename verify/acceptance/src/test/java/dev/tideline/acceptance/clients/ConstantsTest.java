@@ -52,6 +52,26 @@ class ConstantsTest {
     }
 
     @Test
+    void aLargeDocumentDoesNotFailAnArgMax() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE documents (body jsonb, version int); INSERT INTO documents VALUES ('[2]', 2)");
+        try (Connection connection = CLUSTER.connect(0);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO documents VALUES (?::jsonb, 1)")) {
+            insert.setString(1, "[" + "1,".repeat(1_300_000) + "1]");
+            insert.execute();
+        }
+        assertThat(CLUSTER.query(0, "SELECT arg_max(body, version) FROM documents"))
+                .containsExactly("[2]");
+    }
+
+    @Test
+    @KnownIssue(name = "arg-max-of-a-large-jsonb-fails", failsWith = "the greatest of the tied")
+    void aTieInArgMaxGoesToTheGreatestDocument() throws SQLException {
+        assertThat(CLUSTER.query(0, "SELECT arg_max(body::jsonb, k) FROM (VALUES ('9', 1), ('10', 1)) v (body, k)"))
+                .as("the greatest of the tied")
+                .containsExactly("10");
+    }
+
+    @Test
     void theWhereOfACopyNamesItsTableAndCallsFunctions() throws Exception {
         CLUSTER.execute(
                 0,

@@ -183,6 +183,10 @@ class DefinitionRacesTest {
         assertThat(cluster.query(0, "SELECT concat(kept, ':', a, gone) FROM grown"))
                 .containsExactlyInAnyOrder("1:78", "2:");
         assertFails("42703", () -> cluster.execute(0, "ALTER TABLE grown ADD b int, ALTER c DROP DEFAULT"));
+        for (String both :
+                List.of("ALTER b SET DEFAULT 2, ALTER b DROP DEFAULT", "ALTER b SET NOT NULL, ALTER b DROP NOT NULL")) {
+            assertFails("42703", () -> cluster.execute(0, "ALTER TABLE grown ADD b int DEFAULT 1, " + both));
+        }
     }
 
     @Test

@@ -3,8 +3,12 @@ package dev.tideline.acceptance.streams;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -15,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -30,6 +35,39 @@ class MaterializedViewsTest {
     @AfterAll
     static void stop() {
         cluster.close();
+    }
+
+    @Test
+    @KnownIssue(name = "fresh-view-waits-for-partitions-it-does-not-need", failsWith = "no replica delivered")
+    void aLookupInAFreshViewNeedsOnlyItsOwnPartition() throws Exception {
+        try (TestCluster own = TestCluster.start(5, "512m")) {
+            own.execute(
+                    0,
+                    "CREATE TABLE events PARTITION BY HASH (depot) PARTITIONS 2 AS SELECT depot FROM generate_series(1, 1000) g (depot)",
+                    "CREATE MATERIALIZED VIEW totals AS SELECT depot, count(*) FROM events GROUP BY depot");
+            String prefix = "%016x-"
+                    .formatted(Long.parseLong(own.query(0, "SELECT max(segment) FROM system.replicas")
+                            .getFirst()));
+            own.kill(0, 1, 2, 3, 4);
+            for (int node : own.local().nodes()) {
+                try (Stream<Path> files =
+                        Files.list(own.local().dataDirectory(node).resolve("storage/segments"))) {
+                    files.filter(file -> file.getFileName().toString().startsWith(prefix))
+                            .forEach(copy -> copy.toFile().delete());
+                }
+            }
+            own.restart();
+            String lookup = "SELECT count FROM totals WHERE depot = %d";
+            int depot = IntStream.rangeClosed(1, 20)
+                    .filter(tried -> catchThrowable(() -> own.execute(
+                                    0,
+                                    "SET tideline.partition_deadline = '1s'; SET tideline.reuse = off",
+                                    lookup.formatted(tried)))
+                            == null)
+                    .findFirst()
+                    .orElseThrow();
+            own.execute(0, "SET tideline.partition_deadline = '3s'", lookup.formatted(depot));
+        }
     }
 
     @Test
