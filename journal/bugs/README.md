@@ -231,6 +231,7 @@ Generated: see [the journal](../README.md).
 - [Readers gave up on a busy holder, and so kept it busy](coordination/readers-give-up-on-a-busy-holder.md)
 - [A round of a dozen rows ran a hundred shards](coordination/rounds-ran-empty-shards.md)
 - [A slow gateway slows its own clients](coordination/slow-gateway-slows-its-clients.md) (**open**)
+- [A slow node never catches up with commits](coordination/slow-node-never-catches-up-with-commits.md) (**open**): its clients wait for its own copy of the catalog, which falls ever further behind.
 - [A slow voter was never asked for a seat](coordination/slow-voter-is-never-asked-for-a-seat.md)
 - [Starting over began the deadline again](coordination/starting-over-begins-the-deadline-again.md)
 - [Nothing bounded work that was redone without end](coordination/work-that-is-redone-without-end.md)
