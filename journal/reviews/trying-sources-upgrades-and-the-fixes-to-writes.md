@@ -25,6 +25,18 @@ In short: nine independent model reviews made 46 finds, and 24 of them were in t
 
 The reviews also compared each test that was replaced or changed with its old form. They found one weaker, `StoredFeatures`, which has its checks back, and that nothing now asserts how a foreign key's `CASCADE` is listed.
 
+## What it all cost
+b35764360 and 7d6fca9c6 ran in turn on 32 idle cores. No answer was wrong or failed. The later build also has the work on speed that came before these fixes, so this shows only that the fixes did not undo it. The day has no busy key, where upserts fell from 444 a second to 68 in one noisy run.
+
+    ./tideline bench day --pin 0 --rows 20000000 --seconds 16 --seed 60217 --phases warm,settled,events
+
+| with events; p99 in ms, in three runs | b35764360 | 7d6fca9c6 |
+|---|---|---|
+| ad hoc | 109, 181, 121 | 107, 92, 84 |
+| dashboards | 112, 114, 136 | 89, 90, 92 |
+| lookups | 23, 16, 34 | 16, 16, 21 |
+| commits | 143, 140, 152 | 60, 58, 53 |
+
 ## Leads that nobody followed
 - A drain was unfinished after 320 s, while a gateway was paused and nodes restarted.
 - A tight loop of `CREATE INDEX` and `SET DEFAULT` held up lone inserts for 12 s.
