@@ -12,3 +12,5 @@ A statement that is too long for a node to take back is not carried. An unnamed 
 **Tests.** `LostGatewayTest.aSessionWhoseTemporaryTablesAreGoneGoesOn` and `soDoesOneWhoseLastStatementWasLong`.
 
 **Cost.** Such a session looks through the catalog's relations after a request, if the catalog has changed.
+
+**Its test failed once in three runs,** with "another node chose other rows". The session could move, but its reads still counted as tied to the node, so they had no ticket, and a second run had to give its rows in the same order. One rule, `Settings.mayLeaveThisNode`, now decides both. The test is unchanged.

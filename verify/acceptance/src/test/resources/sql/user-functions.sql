@@ -150,14 +150,14 @@ DROP FUNCTION kind(int), kind(bigint), kind(numeric), kind(float8), kind(text), 
 DROP FUNCTION total_of, count_of, last_of, one_of, shadowed, known, top, band, ratio, gap, rounded_to, label, strictly, answer, firsts, first_word, upto, both_ends
 DROP FUNCTION IF EXISTS fares_of
 DROP TABLE fares, rated
-CREATE TABLE coded (id int PRIMARY KEY, code char(4))
+CREATE TABLE padded_codes (id int PRIMARY KEY, code char(4))
 CREATE FUNCTION same_code(a char) RETURNS char RETURN a
 CREATE FUNCTION is_wide(a char(2)) RETURNS boolean STRICT RETURN a LIKE '____'
-CREATE FUNCTION code_of(wanted int) RETURNS char RETURN (SELECT code FROM coded WHERE id = wanted)
+CREATE FUNCTION code_of(wanted int) RETURNS char RETURN (SELECT code FROM padded_codes WHERE id = wanted)
 CREATE FUNCTION next_id(a int) RETURNS int RETURN a + 1
-INSERT INTO coded VALUES (1, 'a'), (2, NULL)
-SELECT id, same_code(code), same_code(code) LIKE 'a   ', same_code(code) = 'a', is_wide(code), code_of(id), same_code('b') FROM coded
-INSERT INTO coded VALUES (1), (3) ON CONFLICT (id) DO UPDATE SET code = 'b' RETURNING next_id(id), same_code(code)
-INSERT INTO coded VALUES (1), (4) ON CONFLICT DO NOTHING RETURNING next_id(id)
+INSERT INTO padded_codes VALUES (1, 'a'), (2, NULL)
+SELECT id, same_code(code), same_code(code) LIKE 'a   ', same_code(code) = 'a', is_wide(code), code_of(id), same_code('b') FROM padded_codes
+INSERT INTO padded_codes VALUES (1), (3) ON CONFLICT (id) DO UPDATE SET code = 'b' RETURNING next_id(id), same_code(code)
+INSERT INTO padded_codes VALUES (1), (4) ON CONFLICT DO NOTHING RETURNING next_id(id)
 DROP FUNCTION same_code, is_wide, code_of, next_id
-DROP TABLE coded
+DROP TABLE padded_codes

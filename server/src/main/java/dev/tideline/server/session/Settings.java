@@ -213,15 +213,12 @@ public final class Settings {
 
     /** Whether another node that has {@link #carried} would read as this one does. Any other state must say no here. */
     public boolean mayLeaveThisNode() {
-        return temporarySchema.name().isEmpty() && locks.isEmpty();
+        return temporarySchema.holdsNothing() && locks.isEmpty();
     }
 
     /** Whether, outside a block, it would read and write as this one does, so that the whole session could go on there. */
     public boolean mayGoOnElsewhere() {
-        return temporarySchema.holdsNothing()
-                && locks.isEmpty()
-                && !startedWithLoadId
-                && loadId.text().isEmpty();
+        return mayLeaveThisNode() && !startedWithLoadId && loadId.text().isEmpty();
     }
 
     /** The label of each setting that is not at its default, and then its value. */
