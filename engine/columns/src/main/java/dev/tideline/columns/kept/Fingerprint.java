@@ -1,4 +1,17 @@
 package dev.tideline.columns.kept;
 
+import java.security.NoSuchAlgorithmException;
+import java.security.MessageDigest;
+import dev.tideline.columns.LittleEndian;
+
 /** 128 bits of a cryptographic hash, which stand for all that went into it. */
-public record Fingerprint(long high, long low) {}
+public record Fingerprint(long high, long low) {
+    public static Fingerprint of(byte[] bytes) {
+        try {
+            byte[] hash = MessageDigest.getInstance("SHA-256").digest(bytes);
+            return new Fingerprint(LittleEndian.getLong(hash, 0), LittleEndian.getLong(hash, Long.BYTES));
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new AssertionError(impossible);
+        }
+    }
+}

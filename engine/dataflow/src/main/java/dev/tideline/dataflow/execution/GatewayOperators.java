@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -101,11 +102,28 @@ public final class GatewayOperators {
     }
 
     void connectToWorkers(PhysicalNode exchange, GatewayRows workersSide) {
-        GatewayFrontiers.Source source =
-                connect(exchange.input(), Downstream.to(replanning.watchRows(exchange, workersSide.inlet())));
+        Sink inlet = replanning.watchRows(exchange, workersSide.inlet());
+        // Whoever follows the rows that are pending must see every scan's splits counted.
+        Optional<Fingerprint> origin =
+                pending.isPresent() ? Optional.empty() : new BroadcastOrigins(query, tables).of(exchange);
+        origin.ifPresent(workersSide::comeFrom);
+        GatewayFrontiers.Source source = origin.flatMap(query::keptRowsFrom)
+                .map(kept -> connectKept(exchange.input(), kept, inlet))
+                .orElseGet(() -> connect(exchange.input(), Downstream.to(inlet)));
         if (hasSeals && ((Operation.Exchange) exchange.operation()).eager()) {
             source.tell(workersSide::expect);
         }
+    }
+
+    /** In place of the stage that would gather the same rows. */
+    private GatewayFrontiers.Source connectKept(PhysicalNode gather, List<Batch> rows, Sink inlet) {
+        GatewayFrontiers.Source source = frontiers.source(gather);
+        Sink out = source.giving(inlet);
+        onStart.accept(() -> query.later(() -> {
+            rows.forEach(out::accept);
+            out.finish();
+        }));
+        return source;
     }
 
     /** Tells the LIMITs above a recursion on the workers how to end it. */

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
@@ -26,6 +27,7 @@ public final class GatewayRows extends Side {
     /** Null unless rows that have been scattered may leave memory. */
     private SpilledSplits spilled;
 
+    private Optional<Fingerprint> origin = Optional.empty();
     private LazyFrontier pending = LazyFrontier.UNKNOWN;
 
     /** The same, as the strand last told it. */
@@ -43,6 +45,16 @@ public final class GatewayRows extends Side {
         GatewayRows rows = new GatewayRows(query, false);
         rows.spilled = new SpilledSplits(query);
         return rows;
+    }
+
+    /** Call while wiring, if the inlet will get all that a scan gives, and nothing else. */
+    public void comeFrom(Fingerprint scan) {
+        origin = Optional.of(scan);
+    }
+
+    /** Empty unless these of its entries are all that it will have. */
+    Optional<Fingerprint> originOf(List<Batch> entries) {
+        return origin.filter(_ -> isComplete() && entries.size() == batches.size());
     }
 
     public Sink inlet() {

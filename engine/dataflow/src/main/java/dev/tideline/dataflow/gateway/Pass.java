@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.gateway;
 
+import java.util.TreeMap;
+import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.dataflow.measure.JobMeter;
@@ -103,6 +105,7 @@ public final class Pass {
     Pass(Query query, Pipeline pipeline, OutputSpec output, int[] from, int[] to, boolean atHomes, Sharding sharding) {
         this.inputs = new PassInputs(index -> index);
         Map<Integer, List<Batch>> broadcasts = new HashMap<>();
+        Map<Integer, Fingerprint> origins = new TreeMap<>();
         PlanFragment fragment = pipeline.fragment();
         int source = fragment.source().id();
         for (int i = 0; i < from.length; i++) {
@@ -120,6 +123,9 @@ public final class Pass {
             if (input.id() != source || !(input.side() instanceof GatewayRows)) {
                 take(input.id(), input.side(), input.firstEntry(from[i]), input.entriesBy(to[i]), broadcasts);
             }
+            if (input.side() instanceof GatewayRows rows && broadcasts.containsKey(input.id())) {
+                rows.originOf(broadcasts.get(input.id())).ifPresent(origin -> origins.put(input.id(), origin));
+            }
             fragment = pipeline.forParts(fragment, input, from[i], to[i]);
             if (pipeline.needsEarlier(input, from[i], to[i])) {
                 take(Job.earlier(input.id()), input.side(), 0, input.entriesBy(from[i]), broadcasts);
@@ -133,7 +139,8 @@ public final class Pass {
                 output,
                 query.policy(),
                 ScanSplits.freshFiles(pipeline.scanSplits()),
-                Map.of());
+                Map.of(),
+                origins);
         this.meter = query.analysis().meter(pipeline.fragment(), output.form());
         // Each redo is a job, with a copy of the broadcasts on every node that it uses.
         long broadcastBytes = broadcasts.values().stream()
@@ -160,7 +167,8 @@ public final class Pass {
                     case Shuffle _ -> {
                         Reducers reducers = new Reducers(
                                 query, inputs.listed(), pipeline.divisibleInputs(), RowCost.of(pipeline.fragment()));
-                        Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes);
+                        boolean ofStates = inputs.madeAs().values().stream().allMatch(made -> made.form() instanceof OutputForm.Partials);
+                        Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes, ofStates);
                         isOnGrid = seated.isPresent();
                         yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
                     }

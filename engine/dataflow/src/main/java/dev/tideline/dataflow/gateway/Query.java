@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -353,6 +355,11 @@ public final class Query {
 
     boolean hasRounds() {
         return hasRounds;
+    }
+
+    /** The rows that this scan gave for an earlier query's broadcast, if this node still keeps them. */
+    public Optional<List<Batch>> keptRowsFrom(Fingerprint origin) {
+        return jobs().broadcasts().rowsFrom(origin);
     }
 
     JobRegistry jobs() {

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.Batch;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.physical.Operation;
@@ -15,6 +16,7 @@ import java.util.Map;
  * @param broadcasts the rows of the inputs that every split needs whole
  * @param fresh by the id of the scan, the fresh segments whose rows belong to splits that are cut by key
  * @param names of the broadcasts that nodes keep for later jobs. On its way, a job may lack the rows of those
+ * @param origins of the broadcasts that are all that some scan gives, so that a later gateway need not gather them
  */
 public record Job(
         PlanFragment fragment,
@@ -23,7 +25,8 @@ public record Job(
         OutputSpec output,
         Policy policy,
         Map<Integer, List<FreshFile>> fresh,
-        Map<Integer, BroadcastName> names) {
+        Map<Integer, BroadcastName> names,
+        Map<Integer, Fingerprint> origins) {
     /** The id of an input that comes through no exchange of the plan: a recursion's found rows, or what is combined. */
     public static final int UNPLANNED = 0;
 
@@ -39,11 +42,11 @@ public record Job(
             Map<Integer, List<Batch>> broadcasts,
             OutputSpec output,
             Policy policy) {
-        this(fragment, increment, broadcasts, output, policy, Map.of(), Map.of());
+        this(fragment, increment, broadcasts, output, policy, Map.of(), Map.of(), Map.of());
     }
 
     public Job with(Map<Integer, List<Batch>> rows, Map<Integer, BroadcastName> theirNames) {
-        return new Job(fragment, increment, rows, output, policy, fresh, theirNames);
+        return new Job(fragment, increment, rows, output, policy, fresh, theirNames, origins);
     }
 
     /** The id under which a job gets the part of an input that earlier passes covered. */

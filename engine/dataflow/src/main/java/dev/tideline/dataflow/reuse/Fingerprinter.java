@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.reuse;
 
-import dev.tideline.columns.LittleEndian;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.wire.Codec;
@@ -8,8 +7,6 @@ import dev.tideline.columns.wire.RecordAccess;
 import dev.tideline.columns.wire.WireWriter;
 import java.lang.reflect.RecordComponent;
 import java.math.BigInteger;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -81,12 +78,7 @@ final class Fingerprinter {
     Fingerprint of(Object value) {
         WireWriter out = new WireWriter();
         write(out, value);
-        try {
-            byte[] hash = MessageDigest.getInstance("SHA-256").digest(out.toBytes());
-            return new Fingerprint(LittleEndian.getLong(hash, 0), LittleEndian.getLong(hash, Long.BYTES));
-        } catch (NoSuchAlgorithmException impossible) {
-            throw new AssertionError(impossible);
-        }
+        return Fingerprint.of(out.toBytes());
     }
 
     /** No two different values give the same bytes, nor does one give the start of another's. */

@@ -1,5 +1,9 @@
 package dev.tideline.dataflow.reuse;
 
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import dev.tideline.operators.join.KeptTable;
+import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Droppable;
@@ -19,13 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The broadcasts that this node has lately sent or received, so that a small table is not sent to every node for every
- * query that joins it. A gateway still gathers its own rows. If it keeps the very same ones, the other nodes probably do
- * too, and it sends only their name. Thread-safe. journal/decisions/coordination/broadcasts-by-name.md has the figures.
+ * query that joins it. If a gateway keeps the very rows that it has gathered, the other nodes probably do
+ * too, and it sends only their name. It need not gather those whose origin it knows. Thread-safe. journal/decisions/coordination/broadcasts-by-name.md has the figures.
  */
 public final class KeptBroadcasts {
     private static final int PART_OF_MEMORY = 32;
     private static final long MOST_BYTES = 64 << 20;
     private static final int MOST_KEPT = 64;
+    private static final int MOST_ORIGINS_EACH = 16;
 
     /** A job with all its rows, and the same without those that other nodes should have. */
     public record Named(Job job, Job toSend) {}
@@ -35,6 +40,11 @@ public final class KeptBroadcasts {
         private final List<Batch> batches;
         private final long count;
         private final long bytes;
+        private final KeptTable table = new KeptTable();
+
+        /** The scans that are known to give just these. Guarded by their keeper. */
+        private final LinkedHashSet<Fingerprint> origins = new LinkedHashSet<>();
+
         private volatile @Nullable List<Long> hashes;
 
         private Rows(List<Batch> batches) {
@@ -60,6 +70,14 @@ public final class KeptBroadcasts {
                 hashes = known;
             }
             return known;
+        }
+
+        private long keptBytes() {
+            return bytes + table.bytes();
+        }
+
+        private boolean hasTheVeryBatches(List<Batch> others) {
+            return size() == others.size() && IntStream.range(0, size()).allMatch(at -> get(at) == others.get(at));
         }
 
         private boolean isSameBagAs(Rows other) {
@@ -98,7 +116,10 @@ public final class KeptBroadcasts {
         Map<Integer, BroadcastName> names = new TreeMap<>();
         Map<BroadcastName, Rows> known = copy();
         job.broadcasts().forEach((input, batches) -> {
-            Rows own = new Rows(batches);
+            Rows own = known.values().stream()
+                    .filter(rows -> rows.hasTheVeryBatches(batches))
+                    .findFirst()
+                    .orElseGet(() -> new Rows(batches));
             if (own.bytes < leastBytes || own.bytes > mostBytes / 2) {
                 return;
             }
@@ -108,7 +129,7 @@ public final class KeptBroadcasts {
                     .findFirst();
             BroadcastName name = old.orElseGet(() -> new BroadcastName(query, serial.incrementAndGet()));
             names.put(input, name);
-            all.put(input, keep(name, known.getOrDefault(name, own)));
+            all.put(input, keep(name, known.getOrDefault(name, own), job.origins().get(input)));
             old.ifPresent(_ -> sent.remove(input));
         });
         return names.isEmpty() ? new Named(job, job) : new Named(job.with(all, names), job.with(sent, names));
@@ -127,9 +148,22 @@ public final class KeptBroadcasts {
             if (rows == null) {
                 return Optional.empty();
             }
-            all.put(named.getKey(), keep(named.getValue(), rows));
+            all.put(named.getKey(), keep(named.getValue(), rows, received.origins().get(named.getKey())));
         }
         return Optional.of(received.with(all, received.names()));
+    }
+
+    /** The rows that this scan gave in an earlier query, if they are still kept. */
+    public synchronized Optional<List<Batch>> rowsFrom(Fingerprint origin) {
+        return kept.get(LinkedHashMap::new).values().stream()
+                .filter(rows -> rows.origins.contains(origin))
+                .findFirst()
+                .map(rows -> rows.batches);
+    }
+
+    /** Where a join to one of a job's broadcasts may find its table, and leave it. */
+    public static KeptTable tableOf(List<Batch> broadcast) {
+        return broadcast instanceof Rows rows ? rows.table : new KeptTable();
     }
 
     /** What the rows take that the job did not bring with it. */
@@ -144,12 +178,17 @@ public final class KeptBroadcasts {
         return new HashMap<>(kept.get(LinkedHashMap::new));
     }
 
-    private synchronized Rows keep(BroadcastName name, Rows rows) {
+    private synchronized Rows keep(BroadcastName name, Rows rows, @Nullable Fingerprint origin) {
+        if (origin != null) {
+            rows.origins.addLast(origin);
+            if (rows.origins.size() > MOST_ORIGINS_EACH) {
+                rows.origins.removeFirst();
+            }
+        }
         LinkedHashMap<BroadcastName, Rows> all = kept.get(LinkedHashMap::new);
         all.putLast(name, rows);
-        long bytes = all.values().stream().mapToLong(each -> each.bytes).sum();
-        while (bytes > mostBytes || all.size() > MOST_KEPT) {
-            bytes -= all.pollFirstEntry().getValue().bytes;
+        while (all.size() > MOST_KEPT || all.values().stream().mapToLong(Rows::keptBytes).sum() > mostBytes) {
+            all.pollFirstEntry();
         }
         return rows;
     }

@@ -37,6 +37,7 @@ final class StateKeys {
             new Part(Job.Policy.class, "deadlineNanos"),
             new Part(Job.Policy.class, "measured"),
             new Part(Job.class, "names"),
+            new Part(Job.class, "origins"),
             // Tables and columns go by their numbers.
             new Part(Table.class, "name"),
             new Part(Column.class, "name"),

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.reuse.KeptBroadcasts;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.Job;
@@ -78,9 +79,9 @@ final class Fragment {
     private Built build(PlanFragment node, boolean forManySplits, MemoryBudget budget, Crew crew) {
         Plan.Join join = ((Operation.Join) node.operation()).step();
         JoinTable table = forManySplits
-                ? new JoinTable(join, broadcastRows(node), budget, crew)
+                ? new JoinTable(join, broadcastRows(node), budget, crew, KeptBroadcasts.tableOf(broadcastRows(node)))
                 : JoinTable.compact(join, broadcastRows(node), budget);
-        List<RuntimeFilter> its = RuntimeFilters.onLeft(node, key -> Optional.of(table.keys(key)));
+        List<RuntimeFilter> its = RuntimeFilters.onLeft(node, table);
         its.forEach(filter -> budget.reserve((long) Long.BYTES * filter.words().length));
         return new Built(table, its);
     }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
@@ -43,6 +44,10 @@ final class Relay implements StageScheduler.Client {
 
     private static final long COMPLAIN_AGAIN = 100 * Durations.MILLISECOND;
 
+    private static final long LONGEST_WAIT_FOR_STATES = 100 * Durations.MILLISECOND;
+    private static final int PART_WORTH_A_WAIT = 64;
+    private static final int MOST_TIMES_UNASKED = 8;
+
     private final Outbox post;
     private final Host host;
     private final NodeHealth health;
@@ -67,7 +72,7 @@ final class Relay implements StageScheduler.Client {
     private Counts counts = Counts.NONE;
     private List<Delay> delays = List.of();
     private long reroutedAt;
-    private long passedHeldAt;
+    private long passedUpAt;
     private long bytesSinceAsked;
     private long gatheredBytes;
     private int unreportedSplits;
@@ -101,7 +106,7 @@ final class Relay implements StageScheduler.Client {
         this.coordinator = jobRegistry.coordinate(id.query(), job, delegate.definition(), splits, this);
         this.startedAt = host.nanos();
         this.reroutedAt = startedAt;
-        this.passedHeldAt = startedAt;
+        this.passedUpAt = startedAt;
         this.queryStartedAt = startedAt - delegate.queryAgeNanos();
     }
 
@@ -295,11 +300,21 @@ final class Relay implements StageScheduler.Client {
         if (stopped) {
             return;
         }
-        if (merging) {
+        if (merging || awaitsMoreStates()) {
             report(List.of(), false);
+        } else {
+            passUp();
         }
-        passUp();
         post.decideAfter(RelayTree.reportInterval(host.nanos() - startedAt, tempo), id.query(), this::tick);
+    }
+
+    /** Most nodes have the same groups, so each report would bring the gateway all of them again. Many are worth a wait. */
+    private boolean awaitsMoreStates() {
+        long unasked = host.sizes().mostBytesUnasked();
+        return job.output().form() instanceof OutputForm.Partials
+                && gatheredBytes > unasked / PART_WORTH_A_WAIT
+                && gatheredBytes < MOST_TIMES_UNASKED * unasked
+                && host.nanos() - passedUpAt < LONGEST_WAIT_FOR_STATES;
     }
 
     private void passUp() {
@@ -310,6 +325,7 @@ final class Relay implements StageScheduler.Client {
             passUpHeld();
             return;
         }
+        passedUpAt = gathered.isEmpty() ? passedUpAt : host.nanos();
         List<TaskOutput> pieces = gathered;
         boolean last = complete;
         gathered = new ArrayList<>();
@@ -337,9 +353,9 @@ final class Relay implements StageScheduler.Client {
         long now = host.nanos();
         if (complete
                 || unreportedSplits > host.sizes().mostSplitsAtOnce()
-                || now - passedHeldAt >= (now - startedAt) / 8
+                || now - passedUpAt >= (now - startedAt) / 8
                 || now - startedAt < Durations.SECOND) {
-            passedHeldAt = now;
+            passedUpAt = now;
             unreportedSplits = 0;
             report(TaskOutput.joined(gathered, 0, 0), complete);
             gathered = new ArrayList<>();

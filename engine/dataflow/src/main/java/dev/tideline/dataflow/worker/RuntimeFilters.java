@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.operators.join.JoinTable;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
@@ -23,20 +24,38 @@ import java.util.function.ToIntFunction;
 
 /** The keys of one side of a join let the scan of the other drop rows, before it decodes their other columns. */
 final class RuntimeFilters {
+    private interface Maker {
+        /** For one of the join's keys, and a column of the scan. Empty if its values are not known. */
+        Optional<RuntimeFilter> filter(int key, int column);
+    }
+
     private RuntimeFilters() {}
 
     /** For the scan that is the source of the join's left side, given the values of each key on its right, if those are known. */
     static List<RuntimeFilter> onLeft(PlanFragment node, IntFunction<Optional<long[]>> rightKeys) {
+        return onLeft(node, ofValues(rightKeys));
+    }
+
+    /** The same, given the whole of its right side. */
+    static List<RuntimeFilter> onLeft(PlanFragment node, JoinTable right) {
+        return onLeft(node, (key, column) -> Optional.of(right.filter(key, column)));
+    }
+
+    private static List<RuntimeFilter> onLeft(PlanFragment node, Maker maker) {
         Plan.Join join = ((Operation.Join) node.operation()).step();
         return join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI
-                ? filters(join, node.input(), Plan.Join.Key::left, rightKeys)
+                ? filters(join, node.input(), Plan.Join.Key::left, maker)
                 : List.of();
+    }
+
+    private static Maker ofValues(IntFunction<Optional<long[]>> valuesOfKey) {
+        return (key, column) -> valuesOfKey.apply(key).map(values -> RuntimeFilter.of(column, values, values.length));
     }
 
     /** Likewise for its right side. Right rows that match no left row are in the result of no co-located join. */
     static List<RuntimeFilter> onRight(PlanFragment node, List<Batch> left) {
         Plan.Join join = ((Operation.Join) node.operation()).step();
-        return filters(join, node.inputs().getLast(), Plan.Join.Key::right, index -> {
+        return filters(join, node.inputs().getLast(), Plan.Join.Key::right, ofValues(index -> {
             // The arbitrary value under a NULL only lets a few more rows through.
             Batch keys = Batches.concatenate(left.stream()
                     .map(rows -> new Batch(
@@ -44,7 +63,7 @@ final class RuntimeFilters {
                             List.of(rows.column(join.keys().get(index).left()))))
                     .toList());
             return Optional.of(Arrays.copyOf(((LongVector) keys.column(0)).values(), keys.size()));
-        });
+        }));
     }
 
     /** If a top-N takes its rows straight from a scan of several columns or of a text, only the best need be decoded. */
@@ -78,15 +97,13 @@ final class RuntimeFilters {
             Plan.Join join,
             PlanFragment side,
             ToIntFunction<Plan.Join.Key> columnOf,
-            IntFunction<Optional<long[]>> valuesOfKey) {
+            Maker maker) {
         List<RuntimeFilter> filters = new ArrayList<>();
         for (int index = 0; index < join.keys().size(); index++) {
             Plan.Join.Key key = join.keys().get(index);
             OptionalInt column = scannedColumn(side, columnOf.applyAsInt(key));
             if (column.isPresent() && !key.nullsMatch()) {
-                valuesOfKey
-                        .apply(index)
-                        .ifPresent(values -> filters.add(RuntimeFilter.of(column.getAsInt(), values, values.length)));
+                maker.filter(index, column.getAsInt()).ifPresent(filters::add);
             }
         }
         return filters;

@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
@@ -43,21 +44,18 @@ final class DenseTable implements DirectTable {
     /** Null for the key, which is read from its twin. */
     private final @Nullable StoredColumn[] columns;
 
-    private DenseTable(JoinShape shape, long least, int places, int rows) {
+    private DenseTable(JoinShape shape, long least, int places, int rows, long[] taken, @Nullable StoredColumn[] columns) {
         this.shape = shape;
         this.least = least;
         this.places = places;
         this.rows = rows;
-        this.taken = new long[Math.ceilDiv(places, Long.SIZE)];
-        this.columns = new StoredColumn[shape.right().types().size()];
+        this.taken = taken;
+        this.columns = columns;
     }
 
     /** Empty if the join or its rows do not suit. */
-    static Optional<DirectTable> of(JoinShape shape, List<Batch> right, Reservation memory) {
-        if (shape.kind() != JoinKind.INNER
-                || shape.residual() != null
-                || shape.keyTypes().size() != 1
-                || shape.keyTypes().getFirst().layout() != Type.Layout.LONG) {
+    static Optional<DenseTable> of(JoinShape shape, List<Batch> right, Reservation memory) {
+        if (!suits(shape)) {
             return Optional.empty();
         }
         long least = Long.MAX_VALUE;
@@ -80,8 +78,38 @@ final class DenseTable implements DirectTable {
         if (rows < LEAST_ROWS || rows > MOST_PLACES || Long.compareUnsigned(greatest - least, mostPlaces) >= 0) {
             return Optional.empty();
         }
-        DenseTable table = new DenseTable(shape, least, (int) (greatest - least) + 1, (int) rows);
+        int places = (int) (greatest - least) + 1;
+        DenseTable table = new DenseTable(shape, least, places, (int) rows, new long[Math.ceilDiv(places, Long.SIZE)], new StoredColumn[shape.right().types().size()]);
         return table.tryToFill(right, memory) ? Optional.of(table) : Optional.empty();
+    }
+
+    private static boolean suits(JoinShape shape) {
+        return shape.kind() == JoinKind.INNER
+                && shape.residual() == null
+                && shape.keyTypes().size() == 1
+                && shape.keyTypes().getFirst().layout() == Type.Layout.LONG;
+    }
+
+    /** The same arrays, for another join to the same rows. Empty unless it would have made the very same. */
+    Optional<DenseTable> sharedWith(JoinShape other) {
+        return suits(other)
+                        && other.right().keys().equals(shape.right().keys())
+                        && other.right().types().equals(shape.right().types())
+                ? Optional.of(new DenseTable(other, least, places, rows, taken, columns))
+                : Optional.empty();
+    }
+
+    long retainedBytes() {
+        long bytes = (long) Long.BYTES * taken.length;
+        for (StoredColumn column : columns) {
+            bytes += column == null ? 0 : column.retainedBytes();
+        }
+        return bytes;
+    }
+
+    /** It has a bit for each key already. */
+    RuntimeFilter filter(int column) {
+        return new RuntimeFilter(column, least, least + (places - 1), true, taken);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
@@ -46,15 +47,20 @@ public final class JoinTable implements AutoCloseable {
 
     /** The same, built by several threads if it is large. */
     public JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget, Crew crew) {
-        this(join, right, budget, true, crew);
+        this(join, right, budget, crew, new KeptTable());
+    }
+
+    /** The same, unless an earlier join to these very rows has left a table that will do. */
+    public JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget, Crew crew, KeptTable kept) {
+        this(join, right, budget, true, crew, kept);
     }
 
     /** A table whose size follows the number of its rows. */
     public static JoinTable compact(Plan.Join join, List<Batch> right, MemoryBudget budget) {
-        return new JoinTable(join, right, budget, false, Crew.ALONE);
+        return new JoinTable(join, right, budget, false, Crew.ALONE, new KeptTable());
     }
 
-    private JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget, boolean manyLookups, Crew crew) {
+    private JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget, boolean manyLookups, Crew crew, KeptTable kept) {
         if (join.kind() == JoinKind.FULL) {
             throw new IllegalArgumentException("A full join must see all its left rows in one place");
         }
@@ -67,7 +73,7 @@ public final class JoinTable implements AutoCloseable {
                 .map(sort -> BestSoFar.best(sort.keys(), right))
                 .orElse(right);
         dense = manyLookups
-                ? DenseTable.of(shape, batches, memory).or(() -> DenseKeySet.of(shape, batches, memory))
+                ? kept.tableFor(shape, batches, memory).or(() -> DenseKeySet.of(shape, batches, memory))
                 : Optional.empty();
         if (dense.isPresent()) {
             return;
@@ -126,6 +132,15 @@ public final class JoinTable implements AutoCloseable {
     /** The values, other than NULL, that the right input has for a key that is held in a long. */
     public long[] keys(int keyIndex) {
         return dense.isPresent() ? dense.get().keys() : keys(table, keyIndex);
+    }
+
+    /** Passes those values in this column of a scan. */
+    public RuntimeFilter filter(int keyIndex, int column) {
+        if (dense.orElse(null) instanceof DenseTable table) {
+            return table.filter(column);
+        }
+        long[] keys = keys(keyIndex);
+        return RuntimeFilter.of(column, keys, keys.length);
     }
 
     static long[] keys(GroupHashTable table, int keyIndex) {

@@ -1,5 +1,6 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.plan.Plan;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Cells;
 
@@ -21,9 +22,29 @@ public record Broadcasts(int nodes, long mostRows) {
     /** A text value costs about as much to send as this many numbers. */
     private static final int TEXT_COST = 4;
 
+    /** With the usual limit on rows, a node of 3 GB keeps a broadcast of this volume. */
+    private static final int KEPT_VALUES_PER_ROW = 4;
+
     /** What a value costs to send, in numbers. */
     public static int weight(Type type) {
         return type.layout() == Type.Layout.TEXT ? TEXT_COST : 1;
+    }
+
+    /**
+     * Whether these rows are best broadcast whatever they are joined to, because the nodes will keep them for the next query.
+     * That is so of a whole small table. Among few nodes a shuffle is cheap, and the usual rule holds.
+     */
+    public boolean areKept(Plan rows, double count, double volume) {
+        return nodes > Cells.MOST_DIRECT_HOLDERS
+                && count <= (double) mostRows
+                && volume <= (double) mostRows * KEPT_VALUES_PER_ROW
+                && isWholeTable(rows);
+    }
+
+    private static boolean isWholeTable(Plan rows) {
+        return rows instanceof Plan.Project project
+                ? isWholeTable(project.input())
+                : rows instanceof Plan.Scan scan && scan.isStored();
     }
 
     /**

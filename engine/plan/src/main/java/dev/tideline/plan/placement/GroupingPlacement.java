@@ -83,6 +83,10 @@ final class GroupingPlacement {
                                 <= planner.capacity.mostGatewayGroups();
     }
 
+    private boolean mergesUpTheTree() {
+        return hasFewGroups() || !isLarge() && new MergeTree(planner.estimates, planner.capacity).suits(grouped);
+    }
+
     /** States whose laws are not proved cannot be merged, so a group's rows themselves must meet. */
     private PhysicalNode ofRawRows() {
         PhysicalNode input = planner.place(step.input());
@@ -101,7 +105,7 @@ final class GroupingPlacement {
             return onGateway(input, OnSight.NONE, Optional.empty());
         }
         return inPlace(input)
-                .orElseGet(() -> hasFewGroups()
+                .orElseGet(() -> mergesUpTheTree()
                         ? onGateway(input, OnSight.NONE, Optional.empty())
                         : onReducers(input, OnSight.NONE, Optional.empty()));
     }
@@ -148,7 +152,7 @@ final class GroupingPlacement {
         PhysicalNode input = planner.scans.chain(grouped.input());
         // Start a truly sealed grouping on the gateway even if it may be large: its first groups then leave
         // without waiting for a shuffle.
-        if (hasFewGroups() || !isLarge() && step.certificate().waits() != Wait.BARRIER) {
+        if (mergesUpTheTree() || !isLarge() && step.certificate().waits() != Wait.BARRIER) {
             return onGateway(input, OnSight.NONE, Optional.of(seal));
         }
         // A pass that goes by values must merge all the earlier states again, and one that goes by keys only skips

@@ -1,5 +1,7 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.estimate.Bounds;
+import dev.tideline.columns.table.Cells;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -126,16 +128,30 @@ final class JoinPlacement {
 
     private boolean isTooLargeToBroadcast() {
         long mostRows = planner.capacity.mostBroadcastRows();
+        Broadcasts broadcasts = new Broadcasts(planner.capacity.nodes(), mostRows);
+        if (broadcasts.areKept(join.right(), rightRows(), volume(join.right())) || goesToFewNodes()) {
+            return false;
+        }
         return rightStreams
                         && join.kind() == JoinKind.SEMI
                         && !(planner.estimates.hasSamples() && join.left() instanceof Plan.Grouped)
                 ? rightRows() > SEMI_JOIN_DOUBT * mostRows
-                : new Broadcasts(planner.capacity.nodes(), mostRows)
-                        .shuffleIsBetter(
+                : broadcasts.shuffleIsBetter(
                                 rightRows(),
                                 volume(join.right()),
                                 volume(join.left()),
                                 planner.estimates.hasSamples() && !step.early());
+    }
+
+    /** Only the nodes that scan the left side get a broadcast. If a few of many do, it costs less than a shuffle's two hops. */
+    private boolean goesToFewNodes() {
+        return planner.capacity.nodes() > Cells.MOST_DIRECT_HOLDERS
+                && volume(join.right()) <= (double) planner.capacity.mostBroadcastRows()
+                && hasSmallRight()
+                && Plans.scanBeneath(join.left())
+                        .flatMap(scan -> Bounds.statistics(planner.snapshot, scan))
+                        .filter(table -> table.parts() <= Cells.NODES_PER_CELL)
+                        .isPresent();
     }
 
     private double volume(Plan input) {

@@ -180,10 +180,11 @@ final class JoinSearch {
         double leftVolume = leftRows * weight(leftSet);
         double rightVolume = rightRows * weight(rightSet);
         double rightSent = Math.max(rightRows, rightVolume / USUAL_WEIGHT);
-        double broadcast = new Broadcasts(nodes, Broadcasts.USUAL_MOST_ROWS)
-                        .shuffleIsBetter(rightRows, rightVolume, leftVolume, true)
+        Broadcasts broadcasts = new Broadcasts(nodes, Broadcasts.USUAL_MOST_ROWS);
+        boolean isKept = broadcasts.areKept(joined[rightSet].plan(), rightRows, rightVolume);
+        double broadcast = !isKept && broadcasts.shuffleIsBetter(rightRows, rightVolume, leftVolume, true)
                 ? Double.POSITIVE_INFINITY
-                : TEST * leftRows + BROADCAST_PER_NODE * nodes * rightSent;
+                : TEST * leftRows + BROADCAST_PER_NODE * (isKept ? 1 : nodes) * rightSent;
         double shuffle = SHUFFLE * (Math.max(leftRows, leftVolume / USUAL_WEIGHT) + rightSent) + BUILD * rightRows;
         cheapest.get(leftSet)
                 .forEach((leftLie, left) -> cheapest.get(rightSet).forEach((rightLie, right) -> {
