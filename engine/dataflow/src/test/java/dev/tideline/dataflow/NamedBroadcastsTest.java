@@ -3,6 +3,23 @@ package dev.tideline.dataflow;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.plan.rewrite.Rewriter;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.gateway.RunningQuery;
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import java.util.Set;
+import java.util.Optional;
+import java.util.Objects;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.HashMap;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
@@ -50,6 +67,70 @@ class NamedBroadcastsTest {
         assertThat(askers).hasSizeGreaterThan(nodes);
     }
 
+    @Test
+    void anotherGatewayDoesNotGatherRowsThatItKeeps() {
+        Trial trial = trial(48);
+        join(trial, 1, 0);
+
+        assertThat(scansOfSmall(trial, () -> join(trial, 47, 0))).isZero();
+        assertThat(scansOfSmall(trial, () -> join(trial, 46, 1))).as("another condition").isPositive();
+        QueryOptions afresh = new QueryOptions(false, true, 0, Duration.ofSeconds(30), false, Optional.empty(), false, false);
+        assertThat(scansOfSmall(trial, () -> sum(trial, 45, trial.snapshot(), sql(0), afresh))).as("with reuse off").isPositive();
+    }
+
+    @Test
+    void keptRowsAreNotTakenForATableThatHasChanged() {
+        Trial trial = trial(48);
+        Snapshot before = trial.snapshot();
+        TableSnapshot small = Objects.requireNonNull(before.tables().get("small"));
+        List<TableSnapshot> versions = List.of(
+                small,
+                small.withEach(segment -> segment.without(RowSet.first(1), 0)),
+                small.withEach(segment -> segment.without(RowSet.of(IntStream.of(1)), 0)),
+                new TableSnapshot(small.table(), small.segments().subList(0, 2)),
+                small);
+        String sql = "SELECT sum(s.x) FROM facts f JOIN small s ON f.x / 2 = s.x";
+        Set<Object> answers = new HashSet<>();
+        for (TableSnapshot version : versions) {
+            Map<String, TableSnapshot> tables = new HashMap<>(before.tables());
+            tables.put("small", version);
+            Snapshot snapshot = new Snapshot(2, tables);
+            long whole = Long.parseLong(sum(trial, 0, snapshot, "SELECT sum(x) FROM small", QueryOptions.DEFAULT));
+            for (int gateway : List.of(1, 47)) {
+                assertThat(sum(trial, gateway, snapshot, sql, QueryOptions.DEFAULT)).isEqualTo(String.valueOf(2 * whole));
+            }
+            answers.add(whole);
+        }
+
+        assertThat(answers).hasSize(4);
+    }
+
+    private static String sum(Trial trial, int gateway, Snapshot snapshot, String sql, QueryOptions options) {
+        Certificate plan = Certifier.certify(Rewriter.rewrite(trial.bind(sql), snapshot), snapshot, false);
+        try (RunningQuery query = trial.cluster.node(gateway).engine().start(plan, snapshot, options)) {
+            assertThat(trial.cluster.runUntil(query::isReady, 60 * SECOND)).isTrue();
+            return query.next().orElseThrow().row(0).getFirst().toString();
+        }
+    }
+
+    private static int scansOfSmall(Trial trial, Runnable query) {
+        int[] scans = {0};
+        trial.cluster.dropMessages((_, _, message) -> {
+            if (message instanceof Message.Assign assign && assign.definition().length > 0) {
+                Optional<Table> table = Outbox.JOBS.decode(assign.definition()).fragment().table();
+                scans[0] += table.equals(trial.dataset.table("small")) ? 1 : 0;
+            }
+            return false;
+        });
+        query.run();
+        return scans[0];
+    }
+
+    private static String sql(int from) {
+        return "SELECT sum(f.x + s.x) FROM facts f JOIN small s ON f.x / 2 = s.x WHERE s.x >= %d AND s.x < %d"
+                .formatted(from, from + JOINED);
+    }
+
     private static Trial trial(int nodes) {
         Trial trial = new Trial().table("facts", FACTS, 2 * nodes).table("small", 2 * JOINED, 3);
         return trial.on(SIZES, nodes, segment -> {
@@ -76,9 +157,7 @@ class NamedBroadcastsTest {
     }
 
     private static void join(Trial trial, int gateway, int from) {
-        String sql = "SELECT sum(f.x + s.x) FROM facts f JOIN small s ON f.x / 2 = s.x WHERE s.x >= %d AND s.x < %d"
-                .formatted(from, from + JOINED);
-        Client client = new Client(trial.cluster, gateway, trial.certify(sql), QueryOptions.DEFAULT, SECOND / 1000);
+        Client client = new Client(trial.cluster, gateway, trial.certify(sql(from)), QueryOptions.DEFAULT, SECOND / 1000);
 
         assertThat(trial.cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
         assertThat(client.error()).isNull();

@@ -3,6 +3,7 @@ package dev.tideline.operators.join;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
@@ -153,6 +154,35 @@ class JoinTest {
                     .isEqualTo(LongStream.of(compact.keys(0)).sorted().toArray());
         }
         assertThat(placed.bag()).isEqualTo(hashed.bag());
+        assertThat(budget.usedBytes()).isZero();
+    }
+
+    @Property(tries = 100)
+    void aKeptTableServesOnlyTheJoinsThatWouldBuildIt(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        List<Type> types = List.of(Type.BIGINT, Type.BIGINT);
+        Plan input = RandomRows.input(types);
+        List<Batch> rights = random.batches(
+                types,
+                LongStream.range(0, 100).mapToObj(key -> List.<Object>of(key, 150 - key)).toList());
+        Batch left = Batch.ofRows(
+                types,
+                LongStream.range(0, 200).mapToObj(key -> List.<Object>of(key, key / 2)).toList());
+        KeptTable kept = new KeptTable();
+        for (int turn = 0; turn < 8; turn++) {
+            JoinKind kind = turn == 0 ? JoinKind.INNER : random.oneOf(List.of(JoinKind.INNER, JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI));
+            Plan.Join.Key key = new Plan.Join.Key(random.below(2), random.below(2), false);
+            Plan.Join join = new Plan.Join(kind, input, input, List.of(key), Expression.TRUE);
+            Recording afresh = new Recording();
+            Recording reused = new Recording();
+            try (JoinTable compact = JoinTable.compact(join, rights, budget);
+                    JoinTable shared = new JoinTable(join, rights, budget, Crew.ALONE, kept)) {
+                compact.probe(afresh).accept(left);
+                shared.probe(reused).accept(left);
+            }
+            assertThat(reused.bag()).isEqualTo(afresh.bag());
+            assertThat(kept.bytes()).isPositive();
+        }
         assertThat(budget.usedBytes()).isZero();
     }
 

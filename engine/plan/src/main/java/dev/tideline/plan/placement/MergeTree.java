@@ -12,7 +12,8 @@ import java.util.Set;
  * a shuffle is two more stages in series and up to ten times the messages. journal/decisions/planner/tree-or-shuffle.md has the figures.
  */
 record MergeTree(Estimates estimates, Capacity capacity) {
-    private static final int GROUPS_TIMES_USUAL = 16;
+    /** The gateway takes a broadcast's rows too, and a group costs it as much as several of those. */
+    private static final int ROWS_PER_GROUP = 4;
 
     /** With the usual sizes a million states, which one thread merges in about as long as a stage takes. */
     private static final int STATES_TIMES_USUAL_GROUPS = 128;
@@ -35,7 +36,7 @@ record MergeTree(Estimates estimates, Capacity capacity) {
         int cells = Cells.count(capacity.nodes());
         double atRelay = Math.min(rows, groups * pieces * cores) / cells;
         double atGateway = Math.min(rows, groups * pieces * cells);
-        return groups <= (double) GROUPS_TIMES_USUAL * capacity.mostGatewayGroups()
+        return groups <= (double) capacity.mostBroadcastRows() / ROWS_PER_GROUP
                 && Math.max(atRelay, atGateway) <= (double) STATES_TIMES_USUAL_GROUPS * capacity.mostGatewayGroups();
     }
 
