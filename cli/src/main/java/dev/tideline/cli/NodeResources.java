@@ -24,7 +24,7 @@ record NodeResources(long memoryBytes, int cores) {
     /** Smaller nodes have no room for more compiled code. */
     private static final long LEAST_MEMORY_TO_COMPILE_EARLY = 2048 * MEGABYTE;
 
-    private static final long OVERHEAD_OF_COMPILING_EARLY = 40 * MEGABYTE;
+    private static final long OVERHEAD_OF_COMPILING_EARLY = 64 * MEGABYTE;
 
     private static final Pattern SIZE = Pattern.compile("(\\d+(?:\\.\\d+)?)([mg])i?b?");
 
@@ -118,8 +118,9 @@ record NodeResources(long memoryBytes, int cores) {
                     "-XX:Tier3BackEdgeThreshold=10000",
                     "-XX:Tier3InvokeNotifyFreqLog=8",
                     "-XX:Tier4InvocationThreshold=1000",
-                    // With so much code, the usual share would cost a full collection in the first minutes.
-                    "-XX:SweeperThreshold=30",
+                    // Code that fills this share of its 240 MB costs a full collection. A node has 80 MB within
+                    // minutes.
+                    "-XX:SweeperThreshold=50",
                     "-D" + Rehearsal.PROPERTY + "=true"));
         }
         if (System.getProperty("os.name").equals("Linux")) {

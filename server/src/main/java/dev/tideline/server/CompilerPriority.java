@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * On a node of one core, each turn of the optimising compiler holds up a query for milliseconds, and the compiler is busy
  * for thousands of queries. So while the core has gaps, it gets only those. Once they are too few, it gets its usual share again.
+ * Nor does either compiler take turns with a collection.
  */
 final class CompilerPriority {
     private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
@@ -37,6 +38,7 @@ final class CompilerPriority {
     /** It does nothing unless the process may raise its priority, as under the service's LimitNICE. */
     static void start() {
         if (isConfinedToOneCore() && ShortTurns.canLeaveIdleTime()) {
+            ShortTurns.favourCollector();
             Thread.ofPlatform()
                     .name("jit-priority")
                     .daemon()

@@ -51,12 +51,13 @@ public final class ShortTurns {
     private static final int FAVOURED_NICE = -20;
     private static final Map<String, Long> GET_THREAD_ID = Map.of("amd64", 186L, "aarch64", 178L);
 
-    /** The system's ids of the threads that have asked. Guarded by the class, as are the next three. */
+    /** The system's ids of the threads that have asked. Guarded by the class, as are the next four. */
     private static final Map<Thread, Long> THREAD_IDS = new WeakHashMap<>();
 
     private static final MemorySegment ATTRIBUTES = Arena.global().allocate(ATTRIBUTE_BYTES, Long.BYTES);
     private static final Set<Long> COLLECTOR_IDS = new HashSet<>();
     private static boolean areFavoured;
+    private static boolean isCollectorFavoured;
 
     private ShortTurns() {}
 
@@ -72,7 +73,7 @@ public final class ShortTurns {
         if (SYSTEM_CALL != null) {
             long id = idOfThisThread();
             THREAD_IDS.put(Thread.currentThread(), id);
-            schedule(id, TURN_NANOS);
+            schedule(id, TURN_NANOS, areFavoured);
         }
     }
 
@@ -102,19 +103,26 @@ public final class ShortTurns {
         }
     }
 
+    /** From now on, whatever {@link #favour} says. On one core, whatever runs beside a collection makes its pause longer. */
+    public static synchronized void favourCollector() {
+        isCollectorFavoured = true;
+        includeCollector();
+        scheduleAll();
+    }
+
     /** Tells the system again what it knows. A slow node could not afford to run that code for the first time. */
     public static synchronized void scheduleAll() {
         for (Map.Entry<Thread, Long> thread : THREAD_IDS.entrySet()) {
             if (thread.getKey().isAlive()) {
-                schedule(thread.getValue(), TURN_NANOS);
+                schedule(thread.getValue(), TURN_NANOS, areFavoured);
             }
         }
         for (long id : COLLECTOR_IDS) {
-            schedule(id, USUAL_TURN);
+            schedule(id, USUAL_TURN, areFavoured || isCollectorFavoured);
         }
     }
 
-    private static void schedule(long thread, long turnNanos) {
+    private static void schedule(long thread, long turnNanos, boolean isFavoured) {
         // The first thread keeps the priority that the process was started with.
         if (call(SET_ATTRIBUTES + 1, PROCESS_ID, ATTRIBUTES, ATTRIBUTE_BYTES) != 0) {
             return;
@@ -124,8 +132,8 @@ public final class ShortTurns {
         // SCHED_FLAG_RESET_ON_FORK: threads that this one starts keep the usual turns.
         ATTRIBUTES.set(JAVA_LONG, FLAGS_OFFSET, 1);
         ATTRIBUTES.set(JAVA_LONG, RUNTIME_OFFSET, turnNanos);
-        ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, areFavoured ? FAVOURED_NICE : usualNice);
-        if (call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0) != 0 && areFavoured) {
+        ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, isFavoured ? FAVOURED_NICE : usualNice);
+        if (call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0) != 0 && isFavoured) {
             ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, usualNice);
             call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0);
         }

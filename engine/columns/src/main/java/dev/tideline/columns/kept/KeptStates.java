@@ -1,6 +1,7 @@
 package dev.tideline.columns.kept;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -56,8 +57,10 @@ public final class KeptStates {
     /** Histories take at most this fraction of the memory, beside the states. */
     private static final int HISTORIES_SHARE = 16;
 
-    private static final class Entry {
-        final Fingerprint key;
+    private static final class Entry implements FingerprintTable.Keyed {
+        // The key's halves, which spare the collector an object.
+        final long high;
+        final long low;
         final Shelf shelf;
         Tier tier;
 
@@ -67,20 +70,33 @@ public final class KeptStates {
         /** Whether it was neither made nor used since the last {@link #forgetIdle}. */
         boolean isIdle;
 
+        boolean isRemoved;
+
         byte @Nullable [] state;
         StateFiles.@Nullable Place place;
 
         Entry(Fingerprint key, Shelf shelf, Tier tier) {
-            this.key = key;
+            this.high = key.high();
+            this.low = key.low();
             this.shelf = shelf;
             this.tier = tier;
+        }
+
+        @Override
+        public boolean hasKey(long high, long low) {
+            return this.high == high && this.low == low;
+        }
+
+        @Override
+        public Fingerprint key() {
+            return new Fingerprint(high, low);
         }
     }
 
     /** One segment's states. */
     private static final class Shelf {
         final long segment;
-        final Map<Fingerprint, Entry> entries = new HashMap<>();
+        final FingerprintTable<Entry> entries = new FingerprintTable<>();
         long file;
         long fileBytes;
 
@@ -93,11 +109,13 @@ public final class KeptStates {
     private final @Nullable StateFiles files;
     private final Map<Long, Shelf> shelves = new HashMap<>();
 
-    // Each has the longest unused first.
-    private final SequencedSet<Entry> inMemory = new LinkedHashSet<>();
+    /** The longest unused first, here and in the next two. Removed entries stay until they are half of it, or reach the front. */
+    private final Deque<Entry> inMemory = new ArrayDeque<>();
+
     private final SequencedSet<Shelf> onDisk = new LinkedHashSet<>();
     private final SequencedMap<Fingerprint, History> histories = new LinkedHashMap<>(16, 0.75f, true);
 
+    private int statesInMemory;
     private long stateBytes;
     private long entryBytes;
     private long diskBytes;
@@ -136,7 +154,9 @@ public final class KeptStates {
             if (entry == null) {
                 return Optional.empty();
             }
-            entry.tier = entry.tier == Tier.DISK_ONCE_USED ? Tier.DISK : entry.tier;
+            if (entry.tier == Tier.DISK_ONCE_USED) {
+                entry.tier = Tier.DISK;
+            }
             if (entry.shelf.fileBytes > 0) {
                 onDisk.addLast(entry.shelf);
             }
@@ -149,7 +169,7 @@ public final class KeptStates {
         }
         Optional<byte[]> state = place == null || files == null ? Optional.empty() : files.read(place, key);
         synchronized (this) {
-            if (place != null && isListed(entry) && entry.state == null) {
+            if (place != null && !entry.isRemoved && entry.state == null) {
                 state.ifPresentOrElse(bytes -> hold(entry, bytes), () -> remove(entry));
             }
         }
@@ -160,7 +180,7 @@ public final class KeptStates {
         if (!has(segment, key)) {
             Shelf shelf = shelves.computeIfAbsent(segment, Shelf::new);
             Entry entry = new Entry(key, shelf, tier);
-            shelf.entries.put(key, entry);
+            shelf.entries.add(entry);
             entryBytes += ENTRY_BYTES;
             hold(entry, state);
         }
@@ -171,7 +191,7 @@ public final class KeptStates {
         Shelf shelf = shelves.get(segment);
         if (shelf != null) {
             deleteFile(shelf);
-            List.copyOf(shelf.entries.values()).forEach(this::remove);
+            shelf.entries.toList().forEach(this::remove);
         }
     }
 
@@ -195,8 +215,8 @@ public final class KeptStates {
 
     /** For a heap that is crowded. */
     public synchronized void releaseMemory() {
-        while (!inMemory.isEmpty()) {
-            Entry entry = inMemory.getFirst();
+        while (statesInMemory > 0) {
+            Entry entry = takeFirstInMemory();
             letGo(entry);
             if (entry.place == null) {
                 remove(entry);
@@ -217,16 +237,21 @@ public final class KeptStates {
         return shelf == null ? null : shelf.entries.get(key);
     }
 
-    private boolean isListed(Entry entry) {
-        return entry.shelf.entries.get(entry.key) == entry;
+    private Entry takeFirstInMemory() {
+        Entry first = inMemory.removeFirst();
+        while (first.isRemoved) {
+            first = inMemory.removeFirst();
+        }
+        return first;
     }
 
     private void hold(Entry entry, byte[] state) {
         entry.state = state;
         stateBytes += state.length;
+        statesInMemory++;
         inMemory.addLast(entry);
-        while (memoryBytes() > limits.memoryBytes() && !inMemory.isEmpty()) {
-            Entry first = inMemory.getFirst();
+        while (memoryBytes() > limits.memoryBytes() && statesInMemory > 0) {
+            Entry first = takeFirstInMemory();
             if (first.wasUsed) {
                 first.wasUsed = false;
                 inMemory.addLast(first);
@@ -255,27 +280,37 @@ public final class KeptStates {
         diskBytes += state.length;
         unwrittenBytes += state.length;
         onDisk.add(shelf);
-        files.write(shelf.file, offset, entry.key, state, place -> written(entry, state.length, place));
+        files.write(shelf.file, offset, entry.key(), state, place -> written(entry, state.length, place));
     }
 
     private synchronized void written(Entry entry, int length, Optional<StateFiles.Place> place) {
         unwrittenBytes -= length;
-        if (isListed(entry)) {
+        if (!entry.isRemoved) {
             place.ifPresentOrElse(found -> entry.place = found, () -> remove(entry));
         }
     }
 
     private byte[] letGo(Entry entry) {
-        byte[] state = entry.state == null ? new byte[0] : entry.state;
+        byte[] state = entry.state;
+        if (state == null) {
+            return new byte[0];
+        }
         entry.state = null;
         stateBytes -= state.length;
-        inMemory.remove(entry);
+        statesInMemory--;
         return state;
     }
 
     private void remove(Entry entry) {
+        if (entry.isRemoved) {
+            return;
+        }
+        entry.isRemoved = true;
         letGo(entry);
-        entry.shelf.entries.remove(entry.key);
+        if (inMemory.size() > 2 * statesInMemory) {
+            inMemory.removeIf(each -> each.isRemoved);
+        }
+        entry.shelf.entries.remove(entry.key());
         entryBytes -= ENTRY_BYTES;
         if (entry.shelf.entries.isEmpty()) {
             deleteFile(entry.shelf);
@@ -288,7 +323,7 @@ public final class KeptStates {
             files.delete(shelf.file);
             diskBytes -= shelf.fileBytes;
             shelf.fileBytes = 0;
-            for (Entry entry : new ArrayList<>(shelf.entries.values())) {
+            for (Entry entry : shelf.entries.toList()) {
                 entry.place = null;
                 if (entry.state == null) {
                     remove(entry);

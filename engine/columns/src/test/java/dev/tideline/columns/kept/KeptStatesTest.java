@@ -91,6 +91,20 @@ class KeptStatesTest {
         }
     }
 
+    @Test
+    void idleStatesLeaveTheLineWhileOthersKeepTheirPlaces() {
+        KeptStates states = filled(0);
+        for (int number = 0; number < 200; number++) {
+            states.keep(number % 4, key(number), state(number), number % 3 == 0 ? Tier.MEMORY : Tier.BRIEF);
+            states.forgetIdle();
+            assertThat(states.memoryBytes()).isBetween(0L, LIMITS.memoryBytes());
+        }
+        assertThat(IntStream.range(0, 200).filter(number -> states.has(number % 4, key(number))))
+                .containsExactly(177, 180, 183, 186, 189, 192, 195, 198, 199);
+        states.forgetMemoryTier();
+        assertThat(states.memoryBytes()).isZero();
+    }
+
     private KeptStates filled(int count) {
         KeptStates states = new KeptStates(LIMITS, new StateFiles(folder, writes::add));
         for (int number = 0; number < count; number++) {

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * One thread for each core. Tasks should be short, but a many-to-many join cannot promise that. A thread
  * whose task runs long while others wait is relieved by a new one, and ends with that task. Urgent work, such as
- * a lookup's, does not wait that long: after a moment it gets a thread that takes nothing else. Nor does any work
+ * a lookup's, and short queries do not wait that long: after a moment they get a thread that takes nothing else. Nor does any work
  * wait for a thread that is itself waiting for a disk.
  */
 final class ComputePool {
@@ -84,6 +84,11 @@ final class ComputePool {
         lookLater();
     }
 
+    void addShort(Runnable task, long sinceNanos) {
+        waiting.addShort(task, sinceNanos);
+        lookLater();
+    }
+
     int backlog() {
         return waiting.size();
     }
@@ -124,9 +129,9 @@ final class ComputePool {
                 relieve(core);
             }
         }
-        if (waiting.hasUrgentFromBefore(looks)
+        if ((waiting.isShortHeldUp() || waiting.hasUrgentFromBefore(looks))
                 && hasThreadsToSpare()
-                && Threads.tryExecute(work -> ComputeThreads.unstarted(work).start(), this::runUrgent)) {
+                && Threads.tryExecute(work -> ComputeThreads.unstarted(work).start(), this::runUrgentAndShort)) {
             countSurplus(1);
         }
         if (++looks % LOOKS_BEFORE_RELIEF == 0) {
@@ -134,8 +139,8 @@ final class ComputePool {
         }
     }
 
-    private void runUrgent() {
-        while (!closed && waiting.pollUrgent() instanceof Runnable task) {
+    private void runUrgentAndShort() {
+        while (!closed && waiting.pollUrgentOrShort() instanceof Runnable task) {
             task.run();
         }
         countSurplus(-1);

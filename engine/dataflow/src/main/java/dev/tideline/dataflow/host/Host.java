@@ -103,6 +103,11 @@ public interface Host {
         compute(task);
     }
 
+    /** Likewise for a query that has had next to nothing of this node, and so goes ahead of those that have had more. */
+    default void computeShort(Runnable task, long sinceNanos) {
+        compute(task, sinceNanos);
+    }
+
     /** Runs work that mostly waits for the disk, on a thread that no rows are waiting for. */
     void read(Runnable task);
 

@@ -2,7 +2,6 @@ package dev.tideline.dataflow.host;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks that wait for a core. Urgent ones go first, the latest foremost. The rest go by their ranks, but every few turns
+ * The tasks that wait for a core. Urgent ones go first, the latest foremost. Short queries' come next. Those and the rest go by their ranks, but every few turns
  * the one that has waited longest goes instead, so no rank stops a query altogether. Thread-safe.
  */
 final class TaskLine {
@@ -46,12 +45,11 @@ final class TaskLine {
 
     private record Urgent(Runnable task, long look) {}
 
-    private record Ranked(Runnable task, long rank, long number) {}
+    private record Ranked(Runnable task, boolean isShort, long rank, long number) {}
 
     private final Deque<Urgent> urgent = new ArrayDeque<>();
     private final SequencedSet<Ranked> byArrival = new LinkedHashSet<>();
-    private final NavigableSet<Ranked> byRank =
-            new TreeSet<>(Comparator.comparingLong(Ranked::rank).thenComparingLong(Ranked::number));
+    private final NavigableSet<Ranked> byRank = new TreeSet<>(TaskLine::compare);
 
     /** The latest first, since its core is the likeliest to be awake. */
     private final Deque<Sleeper> sleepers = new ArrayDeque<>();
@@ -59,13 +57,32 @@ final class TaskLine {
     private int onTheirWay;
     private long added;
     private long turns;
+    private long taken;
+    private long takenAtLastLook = -1;
     private volatile int size;
+
+    private static int compare(Ranked one, Ranked other) {
+        if (one.isShort() != other.isShort()) {
+            return one.isShort() ? -1 : 1;
+        }
+        return one.rank() == other.rank()
+                ? Long.compare(one.number(), other.number())
+                : Long.compare(one.rank(), other.rank());
+    }
 
     /** The lowest rank goes first. */
     void add(Runnable task, long rank) {
+        add(task, false, rank);
+    }
+
+    void addShort(Runnable task, long rank) {
+        add(task, true, rank);
+    }
+
+    private void add(Runnable task, boolean isShort, long rank) {
         List<Sleeper> called;
         synchronized (this) {
-            Ranked ranked = new Ranked(task, rank, added++);
+            Ranked ranked = new Ranked(task, isShort, rank, added++);
             byArrival.add(ranked);
             byRank.add(ranked);
             count();
@@ -125,14 +142,34 @@ final class TaskLine {
         if (first != null || byRank.isEmpty()) {
             return first;
         }
-        Ranked next = ++turns % TURNS_PER_FAIR_TURN == 0 ? byArrival.getFirst() : byRank.getFirst();
+        return remove(++turns % TURNS_PER_FAIR_TURN == 0 ? byArrival.getFirst() : byRank.getFirst());
+    }
+
+    private Runnable remove(Ranked next) {
+        taken++;
         byArrival.remove(next);
         byRank.remove(next);
         count();
         return next.task();
     }
 
-    synchronized @Nullable Runnable pollUrgent() {
+    synchronized @Nullable Runnable pollUrgentOrShort() {
+        Runnable first = pollUrgent();
+        return first == null && hasShort() ? remove(byRank.getFirst()) : first;
+    }
+
+    /** Whether a short query waits, and none but urgent tasks have been taken since the last call, at which one waited too. */
+    synchronized boolean isShortHeldUp() {
+        boolean isHeldUp = hasShort() && taken == takenAtLastLook;
+        takenAtLastLook = hasShort() ? taken : -1;
+        return isHeldUp;
+    }
+
+    private boolean hasShort() {
+        return !byRank.isEmpty() && byRank.getFirst().isShort();
+    }
+
+    private @Nullable Runnable pollUrgent() {
         Urgent first = urgent.pollFirst();
         count();
         return first == null ? null : first.task();

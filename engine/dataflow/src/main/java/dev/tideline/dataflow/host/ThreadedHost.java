@@ -228,6 +228,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     }
 
     @Override
+    public void computeShort(Runnable task, long sinceNanos) {
+        pool.addShort(() -> runLogged(task), sinceNanos);
+    }
+
+    @Override
     public void computeFirst(Runnable task) {
         pool.addFirst(() -> runLogged(task));
     }

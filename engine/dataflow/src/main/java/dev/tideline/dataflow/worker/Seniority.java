@@ -13,11 +13,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
- * A query's place in line for this node's cores. Short queries that share them all end late, so the one that came first goes
- * first. Once a query has proved long, it takes turns with the rest. One that waits far longer than is usual here may hand
+ * A query's place in line for this node's cores. Queries that share them all end late, so the one that came first goes
+ * first, but only after those that have hardly begun: most need no more, and each waits for its slowest node. Once a query has proved long, it takes turns with the rest. One that waits far longer than is usual here may hand
  * its work back, and is then let through to deliver what it has done. Thread-safe.
  */
 final class Seniority {
+    private static final long SHORT_NANOS_PER_CORE = 10 * MILLISECOND;
     private static final long MOST_NANOS_PER_CORE = 600 * MILLISECOND;
 
     /** Enough to finish what is not worth handing back. */
@@ -75,7 +76,11 @@ final class Seniority {
         if (host.computeBacklog() > 0 && Cells.count(host.nodeCount()) > 1 && isWatched.compareAndSet(false, true)) {
             host.controlAfter(usual.patienceNanos(), this::look);
         }
-        host.compute(turn, usedNanos.get() < MOST_NANOS_PER_CORE * host.cores() ? cameAt : host.nanos());
+        if (usedNanos() < SHORT_NANOS_PER_CORE) {
+            host.computeShort(turn, cameAt);
+        } else {
+            host.compute(turn, usedNanos() < MOST_NANOS_PER_CORE ? cameAt : host.nanos());
+        }
     }
 
     /** For a job's first turn, which may be all that it needs. */

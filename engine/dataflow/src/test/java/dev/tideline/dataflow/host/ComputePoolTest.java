@@ -81,6 +81,20 @@ class ComputePoolTest {
     }
 
     @Test
+    void aShortQueryPassesAGatewaysEndlessWorkOnAThreadThatTakesNothingElse() throws Exception {
+        CompletableFuture<Void> started = new CompletableFuture<>();
+        CompletableFuture<Thread> ran = new CompletableFuture<>();
+        host.computeFirst(() -> {
+            started.complete(null);
+            release.join();
+        });
+        started.get();
+        host.compute(release::join, 1);
+        host.computeShort(() -> ran.complete(Thread.currentThread()), 2);
+        ran.get().join();
+    }
+
+    @Test
     void turnsAreLongerBesideLongTasksAndShrinkWhenThoseHaveGone() throws Exception {
         ComputePool pool = new ComputePool(1, loop);
         long shortest = pool.turnNanos();

@@ -25,6 +25,31 @@ class TaskLineTest {
         assertThat(turns).filteredOn("middle"::equals).hasSize(5);
     }
 
+    @Test
+    void shortQueriesPassOlderOnesWithoutStoppingThem() throws InterruptedException {
+        keepAsking("old", 1);
+        for (int query = 9; query > 1; query--) {
+            String name = "short " + query;
+            line.addShort(() -> turns.add(name), query);
+        }
+        for (int turn = 0; turn < TaskLine.TURNS_PER_FAIR_TURN; turn++) {
+            line.take().run();
+        }
+
+        assertThat(turns).containsExactly("short 2", "short 3", "short 4", "short 5", "old");
+    }
+
+    @Test
+    void aShortQueryIsHeldUpOnlyWhileTheLineStandsStill() throws InterruptedException {
+        keepAsking("old", 1);
+        assertThat(List.of(line.isShortHeldUp(), line.isShortHeldUp())).containsOnly(false);
+        line.addShort(() -> {}, 2);
+        line.addShort(() -> {}, 3);
+        assertThat(List.of(line.isShortHeldUp(), line.isShortHeldUp())).containsExactly(false, true);
+        line.take().run();
+        assertThat(line.isShortHeldUp()).isFalse();
+    }
+
     private void keepAsking(String query, long rank) {
         line.add(
                 () -> {
