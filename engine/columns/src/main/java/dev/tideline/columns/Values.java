@@ -14,7 +14,7 @@ public final class Values {
             case Long number -> Long.compare(number, (Long) right);
             case Double number -> compare(number.doubleValue(), ((Double) right).doubleValue());
             case BigInteger number -> number.compareTo((BigInteger) right);
-            case String text -> text.equals(right) ? 0 : Arrays.compareUnsigned(utf8(text), utf8((String) right));
+            case String text -> compareAsUtf8(text, (String) right);
             default -> throw new IllegalArgumentException("Not a SQL value: " + left.getClass());
         };
     }
@@ -27,6 +27,20 @@ public final class Values {
     /** The same bits for doubles that SQL holds equal. */
     public static long canonicalBits(double value) {
         return Double.doubleToLongBits(value + 0.0);
+    }
+
+    /** Below the surrogates, characters are in the order of their bytes. */
+    private static int compareAsUtf8(String left, String right) {
+        for (int at = 0; at < Math.min(left.length(), right.length()); at++) {
+            char one = left.charAt(at);
+            char other = right.charAt(at);
+            if (one != other) {
+                return Math.max(one, other) < Character.MIN_SURROGATE
+                        ? one - other
+                        : Arrays.compareUnsigned(utf8(left), utf8(right));
+            }
+        }
+        return left.length() - right.length();
     }
 
     private static byte[] utf8(String text) {

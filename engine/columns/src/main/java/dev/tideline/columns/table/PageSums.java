@@ -1,6 +1,7 @@
 package dev.tideline.columns.table;
 
 import dev.tideline.columns.Droppable;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class PageSums {
     private final Droppable<SegmentList> segments = new Droppable<>();
     private final Droppable<Map<Integer, Summary>> summaries = new Droppable<>();
     private final Droppable<Map<Integer, ZoneMaps>> marks = new Droppable<>();
+    private final Droppable<Map<Integer, ColumnStatistics[]>> columns = new Droppable<>();
     private volatile @Nullable List<SegmentPage> pages;
     private volatile @Nullable Totals totals;
 
@@ -65,6 +67,22 @@ final class PageSums {
                                 pages().stream()
                                         .map(page -> page.statistics(column))
                                         .toArray(ColumnStatistics[]::new)));
+    }
+
+    /** Whether its pages are too small to have summaries and marks of their own, and few enough to keep unpacked. */
+    boolean hasSmallPages() {
+        Totals all = totals();
+        return all.segments() <= MOST_KEPT_UNPACKED && all.segments() < all.pages() * SegmentPage.FEWEST_TO_SUMMARISE;
+    }
+
+    /** Each segment's statistics, page after page. They are unpacked afresh, so that they lie together in memory. */
+    ColumnStatistics[] column(int column) {
+        return columns.get(ConcurrentHashMap::new)
+                .computeIfAbsent(
+                        column,
+                        _ -> pages().stream()
+                                .flatMap(page -> Arrays.stream(page.column(column)))
+                                .toArray(ColumnStatistics[]::new));
     }
 
     Totals totals() {

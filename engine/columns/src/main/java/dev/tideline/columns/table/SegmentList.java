@@ -33,9 +33,15 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
         }
 
         public long rows() {
-            return chosen == null
-                    ? page.rows()
-                    : IntStream.of(rowCounts()).asLongStream().sum();
+            if (chosen == null) {
+                return page.rows();
+            }
+            int[] all = page.rowCounts();
+            long rows = 0;
+            for (int index = chosen.nextSetBit(0); index >= 0; index = chosen.nextSetBit(index + 1)) {
+                rows += all[index];
+            }
+            return rows;
         }
 
         /** Perhaps not a copy. */

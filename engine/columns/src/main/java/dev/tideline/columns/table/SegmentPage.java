@@ -28,7 +28,7 @@ public final class SegmentPage {
     public static final int MOST_SEGMENTS = 128;
 
     /** A smaller page is summarised when asked, since its summaries would outweigh it. */
-    private static final int FEWEST_TO_SUMMARISE = 24;
+    static final int FEWEST_TO_SUMMARISE = 24;
 
     private static final int MASKS_SECTION = 77;
 

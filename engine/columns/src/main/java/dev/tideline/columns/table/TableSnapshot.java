@@ -87,6 +87,16 @@ public final class TableSnapshot implements TableStatistics {
         return dealt.marks(column);
     }
 
+    /** Whether a filter does better to try each of {@link #segmentStatistics} than to go page by page. */
+    public boolean hasSmallPages() {
+        return dealt.hasSmallPages();
+    }
+
+    /** Of each segment in the {@link #pageList}, in that order. It is kept, and is not a copy. */
+    public ColumnStatistics[] segmentStatistics(int column) {
+        return dealt.column(column);
+    }
+
     public SegmentList segments() {
         if (pages(Segment.FRESH).isEmpty()) {
             return dealt.segments();

@@ -6,7 +6,6 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.BlockIndex;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList;
-import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -22,8 +21,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Leaves out the segments that committed metadata proves to hold no matching row. */
@@ -48,38 +45,22 @@ public final class Pruning {
 
     /** The segments that may hold a row meeting the condition, over the scan's columns, in arrival order. */
     public static SegmentList segments(TableSnapshot table, Plan.Scan scan, Expression condition) {
-        return segments(table, scan, condition, _ -> true);
-    }
-
-    /** Only those of some partitions. Every node gets the same from the same snapshot. */
-    public static SegmentList segments(TableSnapshot table, Plan.Scan scan, Expression condition, IntPredicate wanted) {
         List<Expression> conjuncts = Expressions.conjuncts(Expressions.remap(condition, scan.ordinals()::get));
         BitSet partitions = partitions(table.table(), conjuncts);
-        partitions.stream().filter(wanted.negate()).forEach(partitions::clear);
         // Most conditions could hold in every segment, and one look at what all segments share shows that.
         List<ZoneMapFilter> all = conjuncts.stream().map(ZoneMapFilter::new).toList();
         List<ZoneMapFilter> telling =
                 all.stream().filter(sieve -> !sieve.passes(table::overlap)).toList();
         boolean everyPartition = partitions.cardinality() == table.table().partitions();
+        List<SegmentList.Slice> fresh =
+                partitions.isEmpty() ? List.of() : ZoneMapFilter.sift(table.pages(Segment.FRESH).stream(), all);
         if (telling.isEmpty() && everyPartition) {
-            return all.isEmpty()
-                    ? table.segments()
-                    : table.segmentsWith(sifted(table.pages(Segment.FRESH).stream(), all, all));
+            return all.isEmpty() ? table.segments() : table.segmentsWith(fresh);
         }
-        Stream<SegmentPage> pages = everyPartition
-                ? ZoneMapFilter.likelyPages(table, telling)
-                : IntStream.concat(
-                                partitions.stream(), IntStream.of(Segment.FRESH).filter(_ -> !partitions.isEmpty()))
-                        .mapToObj(table::pages)
-                        .flatMap(List::stream);
-        return new SegmentList(sifted(pages, telling, all), partitions);
-    }
-
-    private static List<SegmentList.Slice> sifted(
-            Stream<SegmentPage> pages, List<ZoneMapFilter> forDealt, List<ZoneMapFilter> forFresh) {
-        return pages.map(page -> ZoneMapFilter.sift(page, page.isFresh() ? forFresh : forDealt))
-                .filter(slice -> slice.size() > 0)
-                .toList();
+        List<SegmentList.Slice> dealt = everyPartition
+                ? ZoneMapFilter.siftDealt(table, telling)
+                : ZoneMapFilter.sift(partitions.stream().mapToObj(table::pages).flatMap(List::stream), telling);
+        return new SegmentList(Stream.concat(dealt.stream(), fresh.stream()).toList(), partitions);
     }
 
     /** The partitions that may hold a row meeting the condition. It looks at no segment. */

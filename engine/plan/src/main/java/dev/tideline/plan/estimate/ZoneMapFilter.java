@@ -11,6 +11,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -35,8 +36,45 @@ public final class ZoneMapFilter {
         this.constant = simple == null ? null : Range.exactly(simple.constant());
     }
 
+    /** What may pass all the filters, of the pages that are not fresh. */
+    static List<Slice> siftDealt(TableSnapshot table, List<ZoneMapFilter> filters) {
+        if (!table.hasSmallPages()) {
+            return sift(likelyPages(table, filters), filters);
+        }
+        // Hundreds of pages with a few segments each lie all over the heap, and a visit to each would take
+        // milliseconds.
+        int segments = table.segmentCount()
+                - table.pages(Segment.FRESH).stream()
+                        .mapToInt(SegmentPage::size)
+                        .sum();
+        BitSet struck = new BitSet();
+        for (ZoneMapFilter filter : filters) {
+            filter.tryEach(table::segmentStatistics, segments, struck);
+        }
+        List<Slice> slices = new ArrayList<>();
+        int first = 0;
+        for (SegmentPage page : table.pageList()) {
+            BitSet chosen = struck.get(first, first + page.size());
+            first += page.size();
+            if (chosen.isEmpty()) {
+                slices.add(Slice.whole(page));
+            } else if (chosen.cardinality() < page.size()) {
+                chosen.flip(0, page.size());
+                slices.add(new Slice(page, chosen));
+            }
+        }
+        return slices;
+    }
+
+    /** Leaves out the pages of which nothing is left. */
+    static List<Slice> sift(Stream<SegmentPage> pages, List<ZoneMapFilter> filters) {
+        return pages.map(page -> sift(page, filters))
+                .filter(slice -> slice.size() > 0)
+                .toList();
+    }
+
     /** Leaves out the pages that the table's marks rule out. The others must still be sifted. */
-    static Stream<SegmentPage> likelyPages(TableSnapshot table, List<ZoneMapFilter> filters) {
+    private static Stream<SegmentPage> likelyPages(TableSnapshot table, List<ZoneMapFilter> filters) {
         List<SegmentPage> pages = table.pageList();
         BitSet chosen = new BitSet(pages.size());
         chosen.set(0, pages.size());
@@ -45,11 +83,11 @@ public final class ZoneMapFilter {
                 filter.settle(table.pageMarks(filter.used.nextSetBit(0)), chosen);
             }
         }
-        return Stream.concat(chosen.stream().mapToObj(pages::get), table.pages(Segment.FRESH).stream());
+        return chosen.stream().mapToObj(pages::get);
     }
 
     /** A page is unpacked only if its summaries and marks leave the matter open, and then only the columns in question. */
-    static Slice sift(SegmentPage page, List<ZoneMapFilter> sieves) {
+    private static Slice sift(SegmentPage page, List<ZoneMapFilter> sieves) {
         for (ZoneMapFilter sieve : sieves) {
             if (!sieve.passes(page::statistics)) {
                 return new Slice(page, new BitSet(0));
@@ -92,16 +130,26 @@ public final class ZoneMapFilter {
         if (simple != null && settle(page.marks(used.nextSetBit(0)), chosen)) {
             return;
         }
+        BitSet struck = new BitSet();
+        tryEach(page::keptColumn, page.size(), struck);
+        chosen.andNot(struck);
+    }
+
+    /** Adds the segments that fail to those that have been struck off already. */
+    private void tryEach(IntFunction<ColumnStatistics[]> statistics, int segments, BitSet struck) {
+        if (struck.nextClearBit(0) >= segments) {
+            return;
+        }
         ColumnStatistics[][] columns = new ColumnStatistics[used.length()][];
         for (int ordinal = used.nextSetBit(0); ordinal >= 0; ordinal = used.nextSetBit(ordinal + 1)) {
-            columns[ordinal] = page.keptColumn(ordinal);
+            columns[ordinal] = statistics.apply(ordinal);
         }
-        for (int index = 0; index < page.size(); index++) {
+        for (int index = struck.nextClearBit(0); index < segments; index = struck.nextClearBit(index + 1)) {
             int segment = index;
             if (!(simple != null
                     ? passes(columns[columns.length - 1][index])
                     : passes(ordinal -> columns[ordinal][segment]))) {
-                chosen.clear(index);
+                struck.set(index);
             }
         }
     }

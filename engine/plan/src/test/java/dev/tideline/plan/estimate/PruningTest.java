@@ -28,6 +28,11 @@ class PruningTest {
         checkSegmentsIn(300);
     }
 
+    @Test
+    void andPagesOfAFew() {
+        checkSegmentsIn(70);
+    }
+
     private static void checkSegmentsIn(int partitions) {
         Table definition = new Table(1, "t", List.of(new Column("x", Type.BIGINT, false)), List.of(), partitions);
         Random random = new Random(1);
