@@ -11,7 +11,7 @@ sealed interface KeeperReply {
 
     record Groups(List<Batch> rows) implements KeeperReply {}
 
-    /** It must read the latest commits first. That is worth waiting for, as long as the query itself would take. */
+    /** It must read the latest commits first, or has many rows to send. That is worth waiting for, as long as the query itself would take. */
     record Behind(long queryNanos) implements KeeperReply {}
 
     record NotKept() implements KeeperReply {}

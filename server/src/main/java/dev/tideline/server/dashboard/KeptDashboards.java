@@ -28,21 +28,22 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A gateway's door to the keepers. Before a large query runs, it asks one for the rows of the query's grouping on the reader's
- * own snapshot. With no answer, or a late one, the query runs as it is. Thread-safe.
+ * A gateway's door to the keepers. While a large query is planned and waits for its seat, it asks one for the rows of the
+ * query's grouping on the reader's own snapshot. With no answer, or a late one, the query runs as it is. Thread-safe.
  */
 public final class KeptDashboards {
     private static final Logger LOG = LoggerFactory.getLogger(KeptDashboards.class);
@@ -61,20 +62,79 @@ public final class KeptDashboards {
     private static final int MAX_PLAN_BYTES = 32 << 10;
     private static final Duration LONGEST_RUN = Duration.ofMinutes(1);
     private static final Duration PATIENCE = Duration.ofMillis(50);
+
+    /** A keeper has this long, even if the query could start sooner. */
+    private static final Duration LEAST_PATIENCE = Duration.ofMillis(10);
+
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
     private static final long PASSED_OVER_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** What a job costs each node beside its tasks. */
     private static final long NANOS_PER_NODE = 1_500_000;
 
-    /** A query's plan after the question, and what to call once that has run to its end. */
-    public record Lookup(Plan plan, Consumer<Run> whenFinal) {
-        public static Lookup none(Plan plan) {
-            return new Lookup(plan, _ -> {});
+    public record Run(long elapsedNanos, long processorNanos) {}
+
+    /** One that has been sent. For the query's own thread. */
+    public final class Question {
+        private final Plan plan;
+        private final Plan.Aggregate groups;
+        private final byte[] panel;
+        private final KeeperRequest.Ask ask;
+        private final int node;
+        private final long askedNanos = System.nanoTime();
+        private final CompletableFuture<KeeperReply> first;
+
+        private Question(Plan plan, Plan.Aggregate groups, byte[] panel, KeeperRequest.Ask ask, int node) {
+            this.plan = plan;
+            this.groups = groups;
+            this.panel = panel;
+            this.ask = ask;
+            this.node = node;
+            this.first = call(node, ask);
+        }
+
+        /** Whether the keeper has said by now that it has the panel. */
+        public boolean isKept() {
+            return first.state() == Future.State.SUCCESS && !(first.resultNow() instanceof KeeperReply.NotKept);
+        }
+
+        /** Likewise, but waits for its word while the query could not start anyway, within limits. */
+        public boolean isKeptBy(CompletableFuture<?> turn) {
+            await(CompletableFuture.anyOf(first, turn), askedNanos + PATIENCE.toNanos());
+            await(first, askedNanos + LEAST_PATIENCE.toNanos());
+            if (first.state() != Future.State.SUCCESS) {
+                lateAtNanos.put(node, System.nanoTime());
+                var _ = first.thenRun(() -> lateAtNanos.remove(node));
+            }
+            return isKept();
+        }
+
+        /** Once it {@link #isKept}: the query's plan with the kept rows in it, unless those come too late. */
+        public Optional<Plan> keptPlan() {
+            KeeperReply reply = first.resultNow();
+            if (reply instanceof KeeperReply.Behind(long queryNanos)) {
+                CompletableFuture<KeeperReply> second =
+                        call(node, new KeeperRequest.Ask(ask.panel(), ask.version(), ask.rows(), true));
+                await(
+                        second,
+                        System.nanoTime() + 2 * PATIENCE.toNanos() + Math.min(queryNanos, LONGEST_WAIT.toNanos()));
+                reply = second.state() == Future.State.SUCCESS ? second.resultNow() : KeeperReply.NOT_KEPT;
+            }
+            if (reply instanceof KeeperReply.Groups(List<Batch> batches)) {
+                Plan.Rows kept = MergedGroups.asPlan(groups, batches);
+                return Optional.of(DeepStack.call(() -> replaced(plan, groups, kept)));
+            }
+            return Optional.empty();
+        }
+
+        /** Call once the query has run to its end without the keeper. */
+        public void ran(long user, Run run) {
+            if (run.elapsedNanos() < LONGEST_RUN.toNanos()) {
+                long cost = run.processorNanos() + catalog.local().members().size() * NANOS_PER_NODE;
+                var _ = call(node, new KeeperRequest.Ran(panel, ask.rows(), user, run.elapsedNanos(), cost));
+            }
         }
     }
-
-    public record Run(QueryCost expected, long elapsedNanos, long processorNanos) {}
 
     private final Catalog catalog;
     private final PanelKeeper keeper;
@@ -97,49 +157,37 @@ public final class KeptDashboards {
                 (_, bytes) -> serve(KeeperRequest.CODEC.decode(bytes)).thenApply(KeeperReply.CODEC::encode));
     }
 
-    /** For a read whose transaction has changed nothing. The snapshot is asked for only if the plan reads a stored table. */
-    public Lookup lookUp(Plan plan, Supplier<CatalogState> snapshot, Set<Long> withheld, long user) {
+    /**
+     * For a read whose transaction has changed nothing. The snapshot is asked for only if the plan reads a stored table. It does
+     * not wait for the keeper.
+     */
+    public Optional<Question> ask(Plan plan, Supplier<CatalogState> snapshot, Set<Long> withheld) {
         if (Cells.count(catalog.local().members().size()) == 1 && !IN_ONE_CELL) {
-            return Lookup.none(plan);
+            return Optional.empty();
         }
         Plan.Aggregate groups = DeepStack.call(() -> Panel.groupingIn(plan)).orElse(null);
         if (groups == null) {
-            return Lookup.none(plan);
+            return Optional.empty();
         }
         CatalogState state = snapshot.get();
-        int nodes = state.members().size();
         Panel panel = new Panel(groups, withheld.stream().sorted().toList());
         List<Premise.SameRows> rows = panel.rowsIn(state).orElse(null);
         if (rows == null || !DeepStack.call(() -> mayBeLarge(groups, state))) {
-            return Lookup.none(plan);
+            return Optional.empty();
         }
         byte[] encoded = DeepStack.call(() -> Panel.CODEC.encode(panel));
         Panel.Name name = Panel.nameOf(encoded);
         int node = keeperOf(name, state.members());
         if (encoded.length > MAX_PLAN_BYTES || node < 0 || isPassedOver(node)) {
-            return Lookup.none(plan);
+            return Optional.empty();
         }
-
-        KeeperReply reply = ask(node, new KeeperRequest.Ask(name, state.version(), rows, false), PATIENCE);
-        if (reply instanceof KeeperReply.Behind(long queryNanos)) {
-            Duration patience = PATIENCE.multipliedBy(2).plusNanos(Math.min(queryNanos, LONGEST_WAIT.toNanos()));
-            reply = ask(node, new KeeperRequest.Ask(name, state.version(), rows, true), patience);
-        }
-        if (reply instanceof KeeperReply.Groups(List<Batch> batches)) {
-            Plan.Rows kept = MergedGroups.asPlan(groups, batches);
-            return Lookup.none(DeepStack.call(() -> replaced(plan, groups, kept)));
-        }
-        return new Lookup(plan, run -> {
-            if (run.expected().size() == QuerySize.LARGE && run.elapsedNanos() < LONGEST_RUN.toNanos()) {
-                long cost = run.processorNanos() + nodes * NANOS_PER_NODE;
-                var _ = call(node, new KeeperRequest.Ran(encoded, rows, user, run.elapsedNanos(), cost));
-            }
-        });
+        return Optional.of(
+                new Question(plan, groups, encoded, new KeeperRequest.Ask(name, state.version(), rows, false), node));
     }
 
     private static boolean mayBeLarge(Plan groups, CatalogState state) {
         try {
-            return QueryCost.of(groups, state.snapshot(), state.members().size())
+            return QueryCost.atMost(groups, state.snapshot(), state.members().size())
                             .size()
                     == QuerySize.LARGE;
         } catch (SqlException error) {
@@ -169,28 +217,19 @@ public final class KeptDashboards {
         return late != null && System.nanoTime() - late < PASSED_OVER_NANOS;
     }
 
-    private KeeperReply ask(int node, KeeperRequest.Ask ask, Duration patience) {
-        CompletableFuture<KeeperReply> reply = call(node, ask);
-        try {
-            for (long waited = 0; waited < patience.toNanos(); waited += PATIENCE.toNanos()) {
-                Cancellation.checkBeforeWaiting();
-                try {
-                    return reply.get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
-                } catch (TimeoutException _) {
-                    LOG.trace("Still waiting for a dashboard's keeper");
-                }
+    /** Returns once it is done, in whichever way, or at the deadline. */
+    private static void await(CompletableFuture<?> awaited, long deadlineNanos) {
+        while (!awaited.isDone() && deadlineNanos - System.nanoTime() > 0) {
+            Cancellation.checkBeforeWaiting();
+            try {
+                awaited.get(Math.min(deadlineNanos - System.nanoTime(), PATIENCE.toNanos()), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException | ExecutionException _) {
+                LOG.trace("No word yet from a dashboard's keeper");
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                return;
             }
-        } catch (ExecutionException lost) {
-            LOG.debug("Lost a dashboard's keeper: {}", lost.getMessage());
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
         }
-        // One that is only busy with this panel still has the others.
-        if (!ask.waits()) {
-            lateAtNanos.put(node, System.nanoTime());
-            var _ = reply.thenRun(() -> lateAtNanos.remove(node));
-        }
-        return KeeperReply.NOT_KEPT;
     }
 
     private CompletableFuture<KeeperReply> call(int node, KeeperRequest request) {

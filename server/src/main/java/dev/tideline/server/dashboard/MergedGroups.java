@@ -57,6 +57,10 @@ public record MergedGroups(List<Batch> states, List<Batch> rows) {
                         .toList());
     }
 
+    long rowBytes() {
+        return rows.stream().mapToLong(Batches::bytes).sum();
+    }
+
     public long stateBytes() {
         return states.stream().mapToLong(Batches::bytes).sum();
     }

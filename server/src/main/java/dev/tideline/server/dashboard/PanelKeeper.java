@@ -50,6 +50,9 @@ final class PanelKeeper {
     private static final int THREADS = 8;
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
+    /** More rows would not reach a gateway before it had started the query, unless it is told to wait. */
+    private static final long MAX_PROMPT_BYTES = 64 << 10;
+
     /** For a plan's objects, which take more than its encoding. */
     private static final int BYTES_PER_PLAN_BYTE = 16;
 
@@ -108,7 +111,9 @@ final class PanelKeeper {
         }
         demand.wantedNanos = System.nanoTime();
         Optional<MergedGroups> current = kept.current(ask.rows());
-        if (current.isPresent() || queued >= MAX_QUEUED) {
+        boolean isAtHand = current.filter(groups -> ask.waits() || groups.rowBytes() <= MAX_PROMPT_BYTES)
+                .isPresent();
+        if (isAtHand || queued >= MAX_QUEUED) {
             return CompletableFuture.completedFuture(served(demand, current));
         }
         if (!ask.waits()) {

@@ -74,7 +74,6 @@ final class Execution implements Slot.Occupant, OwnRun {
     private volatile Double firstRowMillis;
     private volatile long rowCount;
     private boolean isDeclined;
-    private QueryCost expected;
     private Consumer<KeptDashboards.Run> whenFinal = _ -> {};
 
     Execution(
@@ -105,14 +104,25 @@ final class Execution implements Slot.Occupant, OwnRun {
         whenFinal = listener;
     }
 
-    /** Returns once the queue lets it start. */
-    void awaitTurn(QueryCost cost) {
+    /** Takes a place in the queue, and gives what is done when its turn comes. */
+    CompletableFuture<Void> join(QueryCost cost) {
         snapshot = view.taken().version();
         hidesWork = view.visibility().hidesWork() && !account.has(Role.ADMIN);
         planningMillis = elapsedMillis();
-        expected = cost;
         slot = new Slot(id, account.login().id(), cost, this);
         queue.join(slot);
+        return slot.turn();
+    }
+
+    /** Gives up its place or its seat, if it has one. That may be repeated. */
+    void leaveQueue() {
+        if (slot != null) {
+            queue.leave(slot);
+        }
+    }
+
+    /** Once it has joined, returns when the queue lets it start. */
+    void awaitTurn() {
         for (Duration patience = Duration.ZERO; !slot.await(patience); patience = interruption.beforeWaiting()) {
             reports.queued();
             checkCancelled();
@@ -276,7 +286,7 @@ final class Execution implements Slot.Occupant, OwnRun {
             Batch batch = running.next(maxRows).orElse(null);
             if (batch == null) {
                 rowCount += running.written().stream().mapToLong(Segment::rows).sum();
-                whenFinal.accept(new KeptDashboards.Run(expected, System.nanoTime() - startedNanos, processorNanos()));
+                whenFinal.accept(new KeptDashboards.Run(System.nanoTime() - startedNanos, processorNanos()));
                 whenFinal = _ -> {};
                 end("final", null);
             } else {
@@ -323,9 +333,7 @@ final class Execution implements Slot.Occupant, OwnRun {
             if (running != null) {
                 running.close();
             }
-            if (slot != null) {
-                queue.leave(slot);
-            }
+            leaveQueue();
             view.close();
             outcome = summarize(state, error);
             if (isDeclined) {

@@ -19,6 +19,7 @@ import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.server.dashboard.KeptDashboards;
 import dev.tideline.server.queue.QueryCost;
 import dev.tideline.server.queue.QueryQueue;
+import dev.tideline.server.queue.QuerySize;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Settings;
 import dev.tideline.server.system.QueryLog;
@@ -37,6 +38,8 @@ import java.util.function.Supplier;
 
 /** Takes plans through the rewriter and the certifier to the engine. */
 final class Queries {
+    private record Planned(Plan plan, QueryPlans plans, QueryCost cost) {}
+
     private final Engine engine;
     private final SystemTables system;
     private final QueryLog log;
@@ -207,6 +210,44 @@ final class Queries {
         return view.isStep() ? Samples.NONE : samples.forPlanning(plan, view.visible());
     }
 
+    private Planned planned(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
+        QueryPlans plans = certify(plan, view, caller, measured);
+        Snapshot snapshot = view.taken();
+        return new Planned(
+                plan,
+                plans,
+                DeepStack.call(() -> QueryCost.of(plans.certificate().plan(), snapshot, queue.nodeCount())));
+    }
+
+    /** Joins the queue with the query as it was asked, or with a keeper's rows in it. Few have those, so none waits to hear first. */
+    private Planned queue(
+            Execution execution,
+            Planned asked,
+            Optional<KeptDashboards.Question> toKeeper,
+            StatementSnapshot view,
+            Caller caller) {
+        KeptDashboards.Question question =
+                toKeeper.filter(_ -> asked.cost().size() == QuerySize.LARGE).orElse(null);
+        if (question == null) {
+            var _ = execution.join(asked.cost());
+            return asked;
+        }
+        Optional<Plan> kept = Optional.empty();
+        boolean isKept = question.isKept() || question.isKeptBy(execution.join(asked.cost()));
+        if (isKept) {
+            execution.leaveQueue();
+            kept = question.keptPlan();
+        }
+        if (kept.isEmpty()) {
+            execution.whenFinal(run -> question.ran(caller.account().login().id(), run));
+        }
+        Planned chosen = kept.map(plan -> planned(plan, view, caller, false)).orElse(asked);
+        if (isKept) {
+            var _ = execution.join(chosen.cost());
+        }
+        return chosen;
+    }
+
     private Execution start(
             String text,
             Supplier<Plan> planning,
@@ -229,20 +270,17 @@ final class Queries {
                                     caller,
                                     leaves)
                             .rows());
-            KeptDashboards.Lookup kept = measured || into.isPresent() || !mayUseKeeper(view, caller.settings())
-                    ? KeptDashboards.Lookup.none(asked)
-                    : dashboards.lookUp(
-                            asked,
-                            view::committed,
-                            view.visibility().withheld(),
-                            caller.account().login().id());
-            execution.whenFinal(kept.whenFinal());
-            Plan plan = kept.plan();
-            QueryPlans whole = certify(plan, view, caller, measured);
+            Optional<KeptDashboards.Question> question =
+                    measured || into.isPresent() || !mayUseKeeper(view, caller.settings())
+                            ? Optional.empty()
+                            : dashboards.ask(
+                                    asked, view::committed, view.visibility().withheld());
+            Planned queued = queue(execution, planned(asked, view, caller, measured), question, view, caller);
+            Plan plan = queued.plan();
+            QueryPlans whole = queued.plans();
             Snapshot snapshot = view.taken();
 
-            execution.awaitTurn(
-                    DeepStack.call(() -> QueryCost.of(whole.certificate().plan(), snapshot, queue.nodeCount())));
+            execution.awaitTurn();
             MemoryAdmission admission =
                     caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
             Plan bounded = Horizons.set(plan, Repeatable::of, steps -> {

@@ -31,16 +31,25 @@ public record QueryCost(QuerySize size, long processorMicros) {
     private static final long MAX_MICROS = 1L << 50;
     private static final QueryCost LEAST = new QueryCost(QuerySize.LOOKUP, 1000);
 
-    /** Does not recurse, since it runs on a session's small stack, and a chain of unions is deep. */
     public static QueryCost of(Plan plan, Snapshot snapshot, int nodeCount) {
+        return of(plan, snapshot, nodeCount, true);
+    }
+
+    /** As if only a partition key ruled any segment out. It looks at none. */
+    public static QueryCost atMost(Plan plan, Snapshot snapshot, int nodeCount) {
+        return of(plan, snapshot, nodeCount, false);
+    }
+
+    /** Does not recurse, since it runs on a session's small stack, and a chain of unions is deep. */
+    private static QueryCost of(Plan plan, Snapshot snapshot, int nodeCount, boolean prunes) {
         QueryCost scans = LEAST;
         boolean mayShuffle = false;
         Deque<Plan> steps = new ArrayDeque<>(List.of(plan));
         while (!steps.isEmpty()) {
             switch (steps.pop()) {
                 case Plan.Filter(Plan.Scan scan, Expression condition) ->
-                    scans = scans.plus(ofScan(scan, condition, snapshot, nodeCount));
-                case Plan.Scan scan -> scans = scans.plus(ofScan(scan, Expression.TRUE, snapshot, nodeCount));
+                    scans = scans.plus(ofScan(scan, condition, snapshot, nodeCount, prunes));
+                case Plan.Scan scan -> scans = scans.plus(ofScan(scan, Expression.TRUE, snapshot, nodeCount, prunes));
                 case Plan other -> {
                     mayShuffle |= mayShuffle(other);
                     other.inputs().forEach(steps::push);
@@ -58,7 +67,8 @@ public record QueryCost(QuerySize size, long processorMicros) {
         };
     }
 
-    private static QueryCost ofScan(Plan.Scan scan, Expression condition, Snapshot snapshot, int nodeCount) {
+    private static QueryCost ofScan(
+            Plan.Scan scan, Expression condition, Snapshot snapshot, int nodeCount, boolean prunes) {
         int partitions = Pruning.partitions(scan, condition).cardinality();
         if (partitions == 1 && scan.table().partitions() > 1) {
             return LEAST;
@@ -66,7 +76,7 @@ public record QueryCost(QuerySize size, long processorMicros) {
         long rows;
         long textMicros = 0;
         Optional<TableSnapshot> table = Bounds.table(snapshot, scan);
-        if (table.isPresent()) {
+        if (table.isPresent() && prunes) {
             SegmentList segments = Pruning.segments(table.get(), scan, condition);
             rows = segments.rows();
             partitions = Math.min(partitions, segments.slices().size());

@@ -93,7 +93,8 @@ public final class Slot {
         return Duration.ofNanos(isWaiting() ? waitedNanos + clock.getAsLong() - waitingSinceNanos : waitedNanos);
     }
 
-    CompletableFuture<Void> turn() {
+    /** Done once it may start, or has been turned away. */
+    public CompletableFuture<Void> turn() {
         return turn;
     }
 
