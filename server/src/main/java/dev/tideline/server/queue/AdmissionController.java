@@ -28,6 +28,7 @@ final class AdmissionController {
     /** Each start takes a round trip to confirm, so two at a time could not keep many seats filled. */
     static final int SEATS_PER_UNCONFIRMED = 8;
 
+    private static final int OPEN_PER_CLAIM = 4;
     private static final long MAX_STEP_NANOS = Duration.ofMillis(100).toNanos();
     private static final long INQUIRY_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -82,7 +83,7 @@ final class AdmissionController {
             seat(claims);
         } else {
             // So it is after two of a lone query's three reports.
-            openSeats.adapt(gateways.usualLagNanos(host.lagNanos()), false, nanos);
+            adaptSeats(claims, false);
             announce(List.of());
         }
         inquire();
@@ -99,9 +100,16 @@ final class AdmissionController {
                 limits,
                 usage,
                 seating);
-        openSeats.adapt(gateways.usualLagNanos(host.lagNanos()), seating.wantsMoreOpen(), nanos);
-        admit(assignment.admitted(), slow);
+        adaptSeats(claims, seating.wantsMoreOpen());
+        admit(assignment.admitted(), claims.size(), slow);
         announce(assignment.refused());
+    }
+
+    /** Queries come in bunches, so seats open before any has to wait: until three quarters are free. */
+    private void adaptSeats(List<Claim> claims, boolean someWait) {
+        int open = openSeats.of(host.seats());
+        boolean isWanted = someWait || (open < host.seats() && OPEN_PER_CLAIM * claims.size() > open);
+        openSeats.adapt(gateways.lastingLagNanos(host.lastingLagNanos()), isWanted, nanos);
     }
 
     boolean isIdle() {
@@ -122,9 +130,13 @@ final class AdmissionController {
     }
 
     /** Slow gateways are counted apart, so that no other waits for them to confirm. A silent one may be dead, and gets nothing. */
-    private void admit(List<Claim> claims, Set<Integer> slow) {
+    private void admit(List<Claim> claims, int allClaims, Set<Integer> slow) {
         List<Integer> silent = claims.isEmpty() ? List.of() : gateways.overdue(nanos);
-        int mostAwaited = Math.max(MAX_UNCONFIRMED, openSeats.of(host.seats()) / SEATS_PER_UNCONFIRMED);
+        int open = openSeats.of(host.seats());
+        // Each controller may also give out its share of the seats that nobody claims, since together those overfill
+        // nothing.
+        int mostAwaited = Math.max(MAX_UNCONFIRMED, open / SEATS_PER_UNCONFIRMED)
+                + Math.max(0, open - allClaims) / QueueHost.CONTROLLER_COUNT;
         for (Claim claim : claims) {
             long awaited = unconfirmed.keySet().stream()
                     .filter(other -> slow.contains(other.node()) == slow.contains(claim.node()))

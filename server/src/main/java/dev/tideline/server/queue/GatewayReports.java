@@ -83,8 +83,8 @@ final class GatewayReports {
     }
 
     /** The median, with this node among them. */
-    long usualLagNanos(long ownLagNanos) {
-        return median(ownLagNanos, heard.values(), last -> last.report().lagNanos());
+    long lastingLagNanos(long ownNanos) {
+        return median(ownNanos, heard.values(), last -> last.report().lastingLagNanos());
     }
 
     List<Integer> overdue(long nanos) {

@@ -30,7 +30,7 @@ final class LocalQueue {
     private final QueueHost host;
     private final Map<Long, Slot> slots = new LinkedHashMap<>();
     private final Map<Long, Long> unreportedMicros = new HashMap<>();
-    private Report reported = new Report(List.of(), 0, 0, Map.of());
+    private Report reported = new Report(List.of(), 0, 0, Map.of(), 0);
 
     /** Counted in looks, so that this node's own slowness is not held against the controllers. */
     private long unansweredLooks;
@@ -98,13 +98,15 @@ final class LocalQueue {
         if (asked().contains(controller)) {
             report();
         } else {
-            host.send(controller, new Report(List.of(), host.nanos(), host.lagNanos(), Map.of()));
+            host.send(
+                    controller, new Report(List.of(), host.nanos(), host.lagNanos(), Map.of(), host.lastingLagNanos()));
         }
     }
 
     void report() {
         slots.values().forEach(this::charge);
-        reported = new Report(claims(), host.nanos(), host.lagNanos(), Map.copyOf(unreportedMicros));
+        reported = new Report(
+                claims(), host.nanos(), host.lagNanos(), Map.copyOf(unreportedMicros), host.lastingLagNanos());
         unreportedMicros.clear();
         if (!reported.anyWaits()) {
             unansweredLooks = 0;

@@ -17,8 +17,6 @@ record NetworkedQueueHost(Catalog catalog, Transport transport) implements Queue
     static final Channel CHANNEL = Channel.urgent(41);
     static final Codec<Note> NOTES = Codec.of(Note.class);
 
-    private static final int CONTROLLERS = 3;
-
     @Override
     public int self() {
         return catalog.self();
@@ -32,6 +30,11 @@ record NetworkedQueueHost(Catalog catalog, Transport transport) implements Queue
     @Override
     public long lagNanos() {
         return transport.lag().meanNanos();
+    }
+
+    @Override
+    public long usualLagNanos() {
+        return transport.lag().usualNanos();
     }
 
     @Override
@@ -63,7 +66,7 @@ record NetworkedQueueHost(Catalog catalog, Transport transport) implements Queue
         List<Integer> voters = members.reversed().stream()
                 .filter(Member::voter)
                 .map(Member::number)
-                .limit(CONTROLLERS)
+                .limit(CONTROLLER_COUNT)
                 .toList();
         if (voters.stream().anyMatch(catalog::isUp)) {
             return voters;

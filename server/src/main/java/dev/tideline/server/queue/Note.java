@@ -1,5 +1,6 @@
 package dev.tideline.server.queue;
 
+import dev.tideline.columns.wire.Ignorable;
 import java.util.List;
 import java.util.Map;
 
@@ -11,8 +12,15 @@ sealed interface Note {
      * @param sentNanos by the gateway's clock
      * @param lagNanos how late the gateway's network thread runs
      * @param usedMicros by user, the processor time that their queries have taken since the last report
+     * @param lastingLagNanos as {@link QueueHost#lastingLagNanos}
      */
-    record Report(List<Claim> claims, long sentNanos, long lagNanos, Map<Long, Long> usedMicros) implements Note {
+    record Report(
+            List<Claim> claims,
+            long sentNanos,
+            long lagNanos,
+            Map<Long, Long> usedMicros,
+            @Ignorable long lastingLagNanos)
+            implements Note {
         private static final long SEATED_INTERVAL_NANOS = 200_000_000;
         private static final long WAITING_INTERVAL_NANOS = 500_000_000;
 

@@ -3,7 +3,7 @@ package dev.tideline.server.queue;
 import java.time.Duration;
 
 /**
- * How many of the seats are in use. One more opens while queries wait and the usual node has time to spare, and half close
+ * How many of the seats are in use. One more opens while they are wanted and the usual node has time to spare, and half close
  * when its network thread falls behind. Beyond that point, more queries only add messages and false alarms.
  */
 final class OpenSeats {
@@ -22,7 +22,6 @@ final class OpenSeats {
         return Math.min(open, seats);
     }
 
-    /** @param isWanted some query waits that one more open seat would bring nearer to its start */
     void adapt(long usualLagNanos, boolean isWanted, long nanos) {
         if (usualLagNanos > OVERLOAD_LAG_NANOS && nanos - changedNanos >= CLOSE_INTERVAL_NANOS) {
             open = Math.max(LEAST, open / 2);

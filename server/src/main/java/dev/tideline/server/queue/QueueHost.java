@@ -5,12 +5,27 @@ import java.util.List;
 
 /** All that admission needs from its node, so that a simulation can supply it. No method blocks. */
 interface QueueHost {
+    int CONTROLLER_COUNT = 3;
+
     int self();
 
     long nanos();
 
     /** How late this node's network thread runs. */
     long lagNanos();
+
+    /** How late it has run for seconds now. */
+    default long usualLagNanos() {
+        return lagNanos();
+    }
+
+    /**
+     * The lag that tells of overload. A gateway reports just after it has planned a query, when it lags most. So only what it has
+     * had for seconds, and still has, says how the other nodes are.
+     */
+    default long lastingLagNanos() {
+        return Math.min(lagNanos(), usualLagNanos());
+    }
 
     Users limits();
 

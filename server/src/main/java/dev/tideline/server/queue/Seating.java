@@ -94,7 +94,7 @@ final class Seating {
             wantsMoreOpen |= isPacked || (slow >= open && open < seats / 2);
             // Controllers that choose different queries overfill the seats a little, which must fit within the half
             // too.
-            int mostSlow = slowSeats - open / AdmissionController.SEATS_PER_UNCONFIRMED;
+            int mostSlow = slowSeats - Math.min(open, prompt) / AdmissionController.SEATS_PER_UNCONFIRMED;
             return (slow + ownStranded < mostSlow && !isPacked) || (mayStand && youngSlow == 0 && overflow < slowSeats);
         }
         if (mayStand) {

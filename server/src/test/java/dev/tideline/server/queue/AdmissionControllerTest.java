@@ -10,6 +10,7 @@ import dev.tideline.server.queue.SimulatedQueues.Query;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,6 +99,41 @@ class AdmissionControllerTest {
 
         cluster.nodes.forEach(node -> node.lagNanos = 0);
         assertThat(mostRunningOnceSettled(cluster)).isBetween(SEATS, SEATS + RACES);
+    }
+
+    @Test
+    void gatewaysThatLagOnlyOverTheirOwnQueriesCloseNoSeats() {
+        assertThat(waitsOfADay(gateway -> gateway.busyUntil = gateway.nanos() + SECOND))
+                .allMatch(millis -> millis < 5);
+    }
+
+    @Test
+    void whileSeatsAreFreeNoQueryWaitsForOthersToTakeTheirs() {
+        List<Long> waits = waitsOfADay(gateway -> gateway.sendingNanos = 10 * MILLI);
+
+        assertThat(waits.get(waits.size() * 98 / 100)).isLessThan(15);
+    }
+
+    /** In rising order, in ms, of 50 short queries a second that come at random through 200 gateways. */
+    private static List<Long> waitsOfADay(Consumer<Node> asEachArrives) {
+        SimulatedQueues cluster = new SimulatedQueues(200, 1);
+        for (int query = 0; query < 1000; query++) {
+            if (query == 200) {
+                cluster.ended.clear();
+            }
+            Node gateway = cluster.node(5 + cluster.random.nextInt(195));
+            asEachArrives.accept(gateway);
+            gateway.start(ADA, QuerySize.LARGE, 60 * MILLI, _ -> {});
+            cluster.runFor((long) (cluster.random.nextExponential() * 20 * MILLI));
+        }
+        List<Long> waits = cluster.ended.stream()
+                .map(query -> query.slot.waited().toMillis())
+                .sorted()
+                .toList();
+        System.out.printf(
+                "Waited %d ms as a rule, %d at p98, and %d at most%n",
+                waits.get(waits.size() / 2), waits.get(waits.size() * 98 / 100), waits.getLast());
+        return waits;
     }
 
     @ParameterizedTest

@@ -72,6 +72,9 @@ final class SimulatedQueues {
         long lagNanos;
         long pausedUntil;
 
+        /** Until then it lags for a moment, as just after it has planned a query. */
+        long busyUntil;
+
         /** Stopped for 95 ms of every 100. */
         boolean throttled;
 
@@ -180,6 +183,11 @@ final class SimulatedQueues {
 
         @Override
         public long lagNanos() {
+            return Math.max(usualLagNanos(), now < busyUntil ? 30 * MILLI : 0);
+        }
+
+        @Override
+        public long usualLagNanos() {
             return throttled ? 70 * MILLI : lagNanos;
         }
 
