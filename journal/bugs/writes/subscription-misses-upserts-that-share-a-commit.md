@@ -10,7 +10,7 @@ In short: a group of transactions wrote only each key's last version.
 
 **Cause.** `InsertGroups` resolved its members as one transaction.
 
-**Fix.** A transaction joins the first waiting group that has none of its keys. If one member may still have replaced another's row, by way of a second key, each commits alone.
+**Fix.** [The group now writes each member's rows](../../decisions/writes/upserts-of-one-key-share-a-commit.md). The rest of this entry is about the first fix. A transaction joins the first waiting group that has none of its keys. If one member may still have replaced another's row, by way of a second key, each commits alone.
 
 **Test.** `WriteDoorTest.aSubscriptionHearsEveryUpsertOfOneRow`.
 

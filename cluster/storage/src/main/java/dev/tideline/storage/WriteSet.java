@@ -25,6 +25,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.RowChecks;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
@@ -35,6 +36,7 @@ import dev.tideline.storage.deletes.MovedRows;
 import dev.tideline.storage.deletes.PendingDeletes;
 import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.ingest.PartitionOrder;
 import dev.tideline.storage.ingest.StagedFiles;
 import dev.tideline.storage.ingest.Staging;
 import dev.tideline.storage.stream.GroupWriter;
@@ -45,6 +47,8 @@ import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +115,9 @@ public final class WriteSet implements AutoCloseable {
 
     /** No steps, since they may be others at each try of the commit. */
     private List<Long> heldLocks = List.of();
+
+    /** The segments of {@link #addVersions}, whose holders the commit need not ask again. */
+    private Set<Long> shippedForCommit = Set.of();
 
     private final long beganNanos = System.nanoTime();
     private boolean hasLetUpkeepCatchUp;
@@ -300,6 +307,27 @@ public final class WriteSet implements AutoCloseable {
         });
     }
 
+    /**
+     * Adds all the rows of a {@linkplain #commitWith group} that is about to commit, and deletes those that a later member has
+     * replaced. They share files with live rows, which keeps them for subscriptions. False if they do not, and it must roll back.
+     */
+    public boolean addVersions(TableSnapshot content, Batch rows, BitSet replaced, CatalogState committed) {
+        Table table = content.table();
+        Batch admitted = RowChecks.admit(table, rows);
+        Write write = write(content);
+        write.add(admitted);
+        letUpkeepCatchUp();
+        staging.useLeaseIfAny(leases);
+        int first = steps.size();
+        shippedForCommit = stage(List.of(write));
+        List<Segment> segments = steps.subList(first, steps.size()).stream()
+                .flatMap(step -> step.segments().stream())
+                .toList();
+        Optional<List<DeletedRows>> places = PartitionOrder.placesOf(table, admitted, replaced, segments);
+        places.ifPresent(found -> delete(table, found, committed));
+        return places.isPresent();
+    }
+
     /** The upload under which workers may store segments, for {@link #append}. It stays open until the transaction ends. */
     public long openUpload() {
         return staging.openUpload();
@@ -415,6 +443,7 @@ public final class WriteSet implements AutoCloseable {
     public void rollBackTo(Mark mark) {
         closeWrites();
         staging.discard();
+        shippedForCommit = Set.of();
         List<TransactionStep> undone = steps.subList(mark.steps(), steps.size());
         definitions -= (int) undone.stream().filter(Define.class::isInstance).count();
         definitionBytes -= undone.stream().mapToLong(Footprint::of).sum();
@@ -481,7 +510,8 @@ public final class WriteSet implements AutoCloseable {
         if (open.values().stream().anyMatch(write -> write.unstaged().rows() > 0)) {
             staging.useLeaseIfAny(leases);
         }
-        Set<Long> justShipped = stage(List.copyOf(open.values()));
+        Set<Long> justShipped = new HashSet<>(stage(List.copyOf(open.values())));
+        justShipped.addAll(shippedForCommit);
         followDeletedRows();
         for (int attempt = 1, relocations = 0; ; attempt++) {
             Command.CommitTransaction commit = vouchedCommit(justShipped, claim);

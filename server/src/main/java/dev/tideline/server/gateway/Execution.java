@@ -74,6 +74,7 @@ final class Execution implements Slot.Occupant, OwnRun {
     private volatile Double firstRowMillis;
     private volatile long rowCount;
     private boolean isDeclined;
+    private boolean endsIfStranded;
     private QueryCost expected;
     private Consumer<KeptDashboards.Run> whenFinal = _ -> {};
 
@@ -229,6 +230,12 @@ final class Execution implements Slot.Occupant, OwnRun {
         return new Rows(columns, this::next, this::close, running());
     }
 
+    /** Likewise, for work that its caller can do without. It fails with 58000 as soon as it waits only for partitions that are away. */
+    Rows rowsUnlessStranded() {
+        endsIfStranded = true;
+        return rows();
+    }
+
     /** For a subscription, whose rows come from other executions. Fails if it has been cancelled. */
     void reached(long commit, long rows) {
         snapshot = commit;
@@ -269,6 +276,9 @@ final class Execution implements Slot.Occupant, OwnRun {
             report();
             while (!cancelled && !running.isReady()) {
                 leaveIfSlow();
+                if (endsIfStranded && running.isStranded()) {
+                    throw new SqlException(SqlState.UNREACHABLE, "A partition is away, and was not waited for.");
+                }
                 running.awaitReady(interruption.beforeWaiting());
                 report();
             }

@@ -33,13 +33,14 @@ import java.util.function.Supplier;
 
 /**
  * Puts rows in place of the groupings of fresh materialized views. Such a view is bound as any other, so a query is right
- * without this. It is left as it is if its transaction has changed the view's tables, or if the view has many groups or one that fails.
+ * without this. It is left as it is if its transaction has changed the view's tables, if the view has many groups or one that fails,
+ * or if a partition is away, which the query itself may not need.
  */
 final class FreshViews {
     private static final int MAX_GROUPS = 50_000;
     private static final long BYTES_OF_A_VALUE = 32;
 
-    /** Starts a plan over some tables, as one of a user's queries. */
+    /** Starts a plan over some tables, as one of a user's queries. It does not wait for a partition that is away. */
     interface Runner {
         Rows start(String text, Plan plan, Snapshot tables);
     }
@@ -75,9 +76,8 @@ final class FreshViews {
                     continue;
                 }
                 BiFunction<Plan, Snapshot, Rows> run = (steps, tables) -> runner.start(text, steps, tables);
-                KeptRollups.Groups groups = Tentative.value(() -> groupsOf(rollup, snapshot.committed(), run))
-                        .flatMap(found -> found)
-                        .orElse(null);
+                KeptRollups.Groups groups =
+                        groupsWithinReach(rollup, snapshot.committed(), run).orElse(null);
                 if (groups != null) {
                     filled = DeepStack.call(() ->
                             Plans.transformUp(within, step -> step.equals(rollup.groups()) ? groups.rows() : step));
@@ -89,6 +89,18 @@ final class FreshViews {
 
     private static boolean has(Plan plan, Plan step) {
         return plan.equals(step) || plan.inputs().stream().anyMatch(input -> has(input, step));
+    }
+
+    private Optional<KeptRollups.Groups> groupsWithinReach(
+            Rollup rollup, CatalogState state, BiFunction<Plan, Snapshot, Rows> run) {
+        try {
+            return groupsOf(rollup, state, run);
+        } catch (SqlException failure) {
+            if (failure.state() != SqlState.UNREACHABLE) {
+                Tentative.requireCausedByValues(failure);
+            }
+            return Optional.empty();
+        }
     }
 
     private Optional<KeptRollups.Groups> groupsOf(

@@ -228,7 +228,7 @@ final class Queries {
                                     view.reading(tables, view.visibility().withheld(), caller),
                                     caller,
                                     leaves)
-                            .rows());
+                            .rowsUnlessStranded());
             KeptDashboards.Lookup kept = measured || into.isPresent() || !mayUseKeeper(view, caller.settings())
                     ? KeptDashboards.Lookup.none(asked)
                     : dashboards.lookUp(

@@ -6,21 +6,17 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
  * Commits to a table with keys take turns. So the small transactions that reach this gateway while one of its commits is under way
- * go together in the next, with one lookup, one file and one entry. Two that have a key in common never do, since a subscription
- * must see the rows of each. Thread-safe.
+ * go together in the next, with one lookup, one file and one entry. Thread-safe.
  */
 public final class InsertGroups {
     private static final int MOST_MEMBERS = 256;
@@ -40,7 +36,6 @@ public final class InsertGroups {
 
     private static final class Group {
         final List<Member> members = new ArrayList<>();
-        final Set<Long> keys = new HashSet<>();
         final CompletableFuture<Optional<Outcome>> outcome = new CompletableFuture<>();
         boolean isOpen = true;
         boolean isSealed;
@@ -56,17 +51,15 @@ public final class InsertGroups {
     /** Empty if nothing is saved. */
     Optional<Outcome> commit(Member member, Saving saving) {
         long table = member.rows().table().id();
-        List<Long> keys = Arrays.stream(member.rows().hashes()).boxed().toList();
         Optional<Group> before;
         Optional<Group> joined;
         Group group;
         synchronized (this) {
             List<Group> all = groups.computeIfAbsent(table, _ -> new ArrayList<>());
             before = all.reversed().stream().findFirst();
-            joined = all.stream().filter(open -> fits(member, keys, open)).findFirst();
+            joined = all.stream().filter(open -> fits(member, open)).findFirst();
             group = joined.orElseGet(Group::new);
             group.members.add(member);
-            group.keys.addAll(keys);
             group.rows += member.rows().rows();
             group.bytes += member.rows().bytes();
             if (joined.isEmpty()) {
@@ -136,12 +129,11 @@ public final class InsertGroups {
         return !group.isOpen && System.nanoTime() - group.closedNanos >= PATIENCE_NANOS;
     }
 
-    private static boolean fits(Member member, List<Long> keys, Group group) {
+    private static boolean fits(Member member, Group group) {
         return group.isOpen
                 && group.members.size() < MOST_MEMBERS
                 && group.rows + member.rows().rows() <= WaitingInserts.MOST_ROWS
                 && group.bytes + member.rows().bytes() <= WaitingInserts.MOST_BYTES
-                && keys.stream().noneMatch(group.keys::contains)
                 && group.members.getFirst().rows().table().equals(member.rows().table());
     }
 

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public final class KeyResolution {
         List<KeyFinder.StoredRow> find(List<Integer> columns, Batch keys, List<Integer> wanted, RowAllowance allowance);
     }
 
+    /** @param replaced those that one transaction saves, and a later one of the same commit replaces */
+    record AddedRows(List<List<Object>> rows, BitSet replaced) {}
+
     private record Place(long segment, int position) {}
 
     /** A stored row has only the wanted columns. */
@@ -44,12 +48,18 @@ public final class KeyResolution {
         final List<Object> values;
         final @Nullable Place place;
         final @Nullable ProposedRows writer;
-        boolean isReplaced;
+
+        @Nullable
+        ProposedRows replacer;
 
         Row(List<Object> values, @Nullable Place place, @Nullable ProposedRows writer) {
             this.values = values;
             this.place = place;
             this.writer = writer;
+        }
+
+        boolean isReplaced() {
+            return replacer != null;
         }
     }
 
@@ -109,7 +119,7 @@ public final class KeyResolution {
         for (int key = 0; key < keys.size(); key++) {
             for (Object value : lookedUp.get(key)) {
                 Row row = known.get(key).get(value);
-                if (row == null || (row.place != null && !row.isReplaced)) {
+                if (row == null || (row.place != null && !row.isReplaced())) {
                     known.get(key).remove(value);
                 }
             }
@@ -127,17 +137,23 @@ public final class KeyResolution {
         return metOwnUpserts.contains(statement);
     }
 
-    List<List<Object>> addedRows() {
-        return added.stream()
-                .filter(row -> !row.isReplaced)
-                .map(row -> row.values)
-                .toList();
+    /** @param areOfOneTransaction whether nobody could have seen the table between two statements */
+    AddedRows addedRows(BiPredicate<ProposedRows, ProposedRows> areOfOneTransaction) {
+        List<List<Object>> rows = new ArrayList<>();
+        BitSet replaced = new BitSet();
+        for (Row row : added) {
+            if (row.replacer == null || !areOfOneTransaction.test(Objects.requireNonNull(row.writer), row.replacer)) {
+                replaced.set(rows.size(), row.isReplaced());
+                rows.add(row.values);
+            }
+        }
+        return new AddedRows(rows, replaced);
     }
 
     List<DeletedRows> replacedRows() {
         Map<Long, IntStream.Builder> positions = new TreeMap<>();
         stored.forEach((place, row) -> {
-            if (row.isReplaced) {
+            if (row.isReplaced()) {
                 positions
                         .computeIfAbsent(place.segment(), _ -> IntStream.builder())
                         .add(place.position());
@@ -175,7 +191,7 @@ public final class KeyResolution {
             List<Object> values = old == null ? rows.get(index) : updates ? updated.get(index) : null;
             if (values != null) {
                 if (old != null) {
-                    replace(old);
+                    replace(old, statement);
                 }
                 add(new Row(values, null, statement));
                 written.add(values);
@@ -228,7 +244,7 @@ public final class KeyResolution {
     private @Nullable Row conflictOf(List<Object> values, int[] arbiters) {
         for (int key : arbiters) {
             Row row = known.get(key).get(KeyValues.of(keys.get(key).columns(), values));
-            if (row != null && !row.isReplaced) {
+            if (row != null && !row.isReplaced()) {
                 return row;
             }
         }
@@ -236,8 +252,8 @@ public final class KeyResolution {
     }
 
     /** All its keys are free from now on. A lookup would take it for another row, once it has moved. */
-    private void replace(Row row) {
-        row.isReplaced = true;
+    private void replace(Row row, ProposedRows statement) {
+        row.replacer = statement;
         for (int key = 0; key < keys.size(); key++) {
             Object value = KeyValues.of(keys.get(key).columns(), row.values);
             Row other = known.get(key).get(value);
@@ -251,7 +267,7 @@ public final class KeyResolution {
         for (int key = 0; key < keys.size(); key++) {
             Object value = KeyValues.of(keys.get(key).columns(), row.values);
             Row other = value == null ? null : known.get(key).put(value, row);
-            if (value != null && other != null && !other.isReplaced) {
+            if (value != null && other != null && !other.isReplaced()) {
                 throw new DuplicateKey(table, keys.get(key), value);
             }
         }

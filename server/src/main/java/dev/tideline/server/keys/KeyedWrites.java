@@ -26,10 +26,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -290,11 +289,7 @@ public final class KeyedWrites implements AutoCloseable {
         try {
             // If one member must wait for a key, each goes alone, so that the others need not.
             Optional<Outcome> outcome = locks.tryToTake(own.table().id(), all.hashes())
-                    ? tryInTurn(
-                                    true,
-                                    added -> (group.size() == 1 || !all.mayHideRowsOfOtherKeys(added))
-                                            && mayCommit.getAsBoolean())
-                            .filter(answer -> !(answer instanceof Outcome.Refused))
+                    ? tryInTurn(true, mayCommit).filter(answer -> !(answer instanceof Outcome.Refused))
                     : Optional.empty();
             if (outcome.isPresent()) {
                 return outcome;
@@ -370,19 +365,18 @@ public final class KeyedWrites implements AutoCloseable {
             WaitingInserts rows = waiting.get(table);
             locks.take(table, rows == null ? NO_KEYS : rows.hashes(), true);
         }
-        return tryInTurn(mayRetry, _ -> true);
+        return tryInTurn(mayRetry, () -> true);
     }
 
-    /** @param mayCommit is told how many rows the waiting ones have come to */
-    private Optional<Outcome> tryInTurn(boolean mayRetry, LongPredicate mayCommit) {
+    private Optional<Outcome> tryInTurn(boolean mayRetry, BooleanSupplier mayCommit) {
         changes.prepareToDelete();
         try (KeyedSnapshot.Whole snapshot = snapshots.take(true, caller)) {
-            AtomicLong added = new AtomicLong();
+            AtomicBoolean areWritten = new AtomicBoolean();
             reportingDuplicates(snapshot, () -> {
                 checkWritten(snapshot, WrittenKeys::checkAll);
-                waiting.values().forEach(rows -> added.addAndGet(write(rows, snapshot, false)));
+                areWritten.set(waiting.values().stream().allMatch(rows -> write(rows, snapshot, false)));
             });
-            if (!mayCommit.test(added.get())) {
+            if (!areWritten.get() || !mayCommit.getAsBoolean()) {
                 return Optional.empty();
             }
             for (long table : toCheck(snapshot)) {
@@ -437,17 +431,17 @@ public final class KeyedWrites implements AutoCloseable {
     }
 
     /**
-     * Returns how many rows it has added.
+     * False only for a group whose members cannot share a commit.
      *
      * @param isForGood false if the commit follows, which would undo this before it tried again
      */
-    private long write(WaitingInserts rows, KeyedSnapshot.Whole snapshot, boolean isForGood) {
+    private boolean write(WaitingInserts rows, KeyedSnapshot.Whole snapshot, boolean isForGood) {
         KeyedSnapshot content = tableOf(rows, snapshot);
         Table table = content.table();
         if (isRepeat(table, snapshot)) {
             rows.takeAsProposed().forEach(changes.write(content.content())::add);
             keysOf(table).addUnknown();
-            return 0;
+            return true;
         }
         KeyResolution resolution = rows.resolveAll(content);
         if (caller.settings().repeatableRead() && rows.hasUpserts()) {
@@ -462,8 +456,13 @@ public final class KeyedWrites implements AutoCloseable {
         if (!replaced.isEmpty()) {
             changes.delete(table, replaced, snapshot.committed());
         }
-        List<List<Object>> added = resolution.addedRows();
+        KeyResolution.AddedRows versions = resolution.addedRows(rows::areOfOneTransaction);
+        List<List<Object>> added = versions.rows();
         List<Type> types = table.columns().stream().map(Column::type).toList();
+        if (!versions.replaced().isEmpty()) {
+            return changes.addVersions(
+                    content.content(), Batch.ofRows(types, added), versions.replaced(), snapshot.committed());
+        }
         for (int from = 0; from < added.size(); from += Batch.USUAL_ROWS) {
             changes.write(content.content())
                     .add(Batch.ofRows(types, added.subList(from, Math.min(added.size(), from + Batch.USUAL_ROWS))));
@@ -471,7 +470,7 @@ public final class KeyedWrites implements AutoCloseable {
         if (isForGood) {
             keysOf(table).addResolved(added, rows.hasUpserts(), content.arrivals());
         }
-        return added.size();
+        return true;
     }
 
     /** Under a load id that is taken, the catalog will save nothing, and says why by the rows alone. */

@@ -5,11 +5,11 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.plan.Expression;
 import dev.tideline.storage.WriteSet;
 import dev.tideline.storage.keys.RowAllowance;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -84,6 +84,10 @@ public final class WaitingInserts {
 
     private final Table table;
     private final List<Entry> entries = new ArrayList<>();
+
+    /** In a group, whose each statement is. */
+    private final IdentityHashMap<ProposedRows, WaitingInserts> members = new IdentityHashMap<>(0);
+
     private @Nullable KeyResolution soFar;
 
     /** The one committed content in which all keys so far were looked up, if there is one. */
@@ -154,21 +158,9 @@ public final class WaitingInserts {
                 .anyMatch(entry -> !entry.rows.action().arbiters().isEmpty());
     }
 
-    /**
-     * After {@link #resolveAll}, whether a statement may have replaced the row of one that proposed none of the same keys: by
-     * way of a key that an update has kept or changed.
-     */
-    boolean mayHideRowsOfOtherKeys(long addedRows) {
-        List<Integer> key =
-                table.keys().stream().flatMap(own -> own.columns().stream()).toList();
-        return entries.stream().mapToLong(entry -> entry.result.count()).sum() > addedRows
-                && (table.keys().size() > 1
-                        || entries.stream()
-                                .flatMap(entry -> entry.rows.action().update().stream())
-                                .anyMatch(update -> key.stream()
-                                        .anyMatch(column -> !(update.row().get(column)
-                                                        instanceof Expression.Reference kept
-                                                && kept.column() % update.row().size() == column))));
+    /** Of two of its statements. Only a {@linkplain #addAll group} has more than one transaction. */
+    boolean areOfOneTransaction(ProposedRows one, ProposedRows other) {
+        return Objects.equals(members.get(one), members.get(other));
     }
 
     /** Of the keys that its unresolved statements are about to tell their client of. */
@@ -181,6 +173,7 @@ public final class WaitingInserts {
     /** Takes another transaction's statements, which are to be saved with its own. */
     void addAll(WaitingInserts other) {
         entries.addAll(other.entries);
+        other.entries.forEach(entry -> members.put(entry.rows, other));
         // Their results may change here, so its own resolution can no longer stand for them.
         other.soFar = null;
         other.resolved = 0;

@@ -41,6 +41,9 @@ final class CatalogDraft {
     /** Premises that held for the previous member of this shared commit. No member can change what they are about. */
     final List<Premise> heldForMembers = new ArrayList<>();
 
+    /** Whether it saves several transactions. */
+    boolean isShared;
+
     CatalogDraft(CatalogState before, long version, long clockMillis) {
         this.version = version;
         this.clockMillis = Math.max(before.clockMillis(), clockMillis);
@@ -61,7 +64,7 @@ final class CatalogDraft {
     CatalogState.Step finish(Outcome outcome) {
         CatalogState after = state();
         if (!deletions.isEmpty()) {
-            insertions.replaceAll(insertion -> insertion.survivingIn(after));
+            insertions.replaceAll(insertion -> insertion.survivingIn(after, isShared));
         }
         return new CatalogState.Step(after, outcome, deletions, insertions, drops);
     }

@@ -225,6 +225,7 @@ final class CommandRules {
             draft.heldForMembers.addAll(member.premises());
         }
         draft.heldForMembers.clear();
+        draft.isShared = true;
         SettledMembers.save(shared.members(), draft);
         return onBehalf(Rights.OPERATOR, shared.rows());
     }

@@ -9,7 +9,7 @@ import java.util.Map;
  *
  * @param through the table's count of arrivals after it
  * @param arrivals how far it raised that count
- * @param segments those with new rows, less any rows that the same commit deleted. Copies of older rows are left out.
+ * @param segments those with new rows, less any rows that the same transaction deleted. Copies of older rows are left out.
  */
 public record Insertion(long table, long through, int arrivals, List<Segment> segments) {
     /** @param copies by their originals' ids */
@@ -23,14 +23,21 @@ public record Insertion(long table, long through, int arrivals, List<Segment> se
                         .toList());
     }
 
-    /** What is left of it at the end of its transaction. */
-    Insertion survivingIn(CatalogState state) {
+    /**
+     * What is left of it at the end of its transaction.
+     *
+     * @param isShared whether the commit is of several, and so deletes a new row only after its own transaction has ended
+     */
+    Insertion survivingIn(CatalogState state, boolean isShared) {
         List<Long> ids = segments.stream().map(Segment::id).toList();
         Map<Long, Segment> left = state.segments(table, ids);
         return new Insertion(
                 table,
                 through,
                 arrivals,
-                ids.stream().filter(left::containsKey).map(left::get).toList());
+                segments.stream()
+                        .filter(segment -> left.containsKey(segment.id()))
+                        .map(segment -> isShared ? segment : left.get(segment.id()))
+                        .toList());
     }
 }

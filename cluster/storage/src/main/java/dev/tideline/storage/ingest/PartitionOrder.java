@@ -2,12 +2,19 @@ package dev.tideline.storage.ingest;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.trail.PartRuns;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 
 /** The order in which some rows stand by partition. Those of one partition stay as they arrived. */
 public final class PartitionOrder {
@@ -56,6 +63,38 @@ public final class PartitionOrder {
             }
         }
         return all.gather(order, all.size());
+    }
+
+    /**
+     * Where some rows lie in the segments that a {@link SegmentCutter} has made of them all. Empty if a segment has no other rows,
+     * or if that depends on when it ran out of memory, or on the table's count of rows.
+     *
+     * @param segments in the order in which they were cut
+     */
+    public static Optional<List<DeletedRows>> placesOf(Table table, Batch all, BitSet some, List<Segment> segments) {
+        boolean hasKey = !table.partitionKey().isEmpty();
+        if (segments.stream().mapToLong(Segment::rows).sum() != all.size()
+                || (segments.size() > 1 && (!hasKey || segments.stream().anyMatch(Segment::isFresh)))) {
+            return Optional.empty();
+        }
+        int[] order =
+                new PartitionOrder(hasKey ? table.partitionsOf(all) : new int[all.size()], table.partitions()).rows;
+        List<DeletedRows> places = new ArrayList<>();
+        int next = 0;
+        for (Segment segment : segments.stream()
+                .sorted(Comparator.comparingInt(Segment::partition))
+                .toList()) {
+            int first = next;
+            next += segment.rows();
+            RowSet found = RowSet.of(IntStream.range(0, segment.rows()).filter(row -> some.get(order[first + row])));
+            if (found.count() == segment.rows()) {
+                return Optional.empty();
+            }
+            if (found.count() > 0) {
+                places.add(new DeletedRows(segment.id(), found));
+            }
+        }
+        return Optional.of(places);
     }
 
     /** Gives out the rows in batches of one partition each. */

@@ -3,18 +3,23 @@ package dev.tideline.storage.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +67,53 @@ class SegmentCutterTest {
 
         assertThat(cuts).extracting(Cut::partition).containsExactlyInAnyOrder(8, 9, 0, 1);
         assertThat(cuts.stream().mapToInt(cut -> cut.ids().length).sum()).isEqualTo(ROWS);
+    }
+
+    /** Rows are deleted by these places, so a change of the cutter's order would lose others. */
+    @Test
+    void rowsLieWhereTheirPlacesSay() {
+        Batch all =
+                new Batch(5000, List.of(new LongVector(LongStream.range(0, 5000).toArray(), null, 5000)));
+        BitSet some = new BitSet();
+        IntStream.range(0, 1000).forEach(row -> some.set(5 * row + row % 3));
+        for (Table table : List.of(KEYED, new Table(1, "t", COLUMNS, List.of(), 10))) {
+            for (boolean mayBeFresh : List.of(false, !table.partitionKey().isEmpty())) {
+                List<Segment> segments = new ArrayList<>();
+                List<Batch> contents = new ArrayList<>();
+                SegmentCutter.Output output = (partition, _, file) -> {
+                    segments.add(new Segment(
+                            segments.size(),
+                            file.checksum(),
+                            partition,
+                            file.rows(),
+                            file.bytes().length,
+                            file.statistics(),
+                            List.of(0)));
+                    contents.add(Batches.concatenate(
+                            SegmentReader.of(file.bytes(), file.checksum()).readAll()));
+                };
+                try (SegmentCutter cutter =
+                        new SegmentCutter(table, 0, mayBeFresh, new LoadMemory(1 << 30, 1 << 30), scratch, output)) {
+                    cutter.add(all);
+                    cutter.flush();
+                }
+                List<Object> found = new ArrayList<>();
+                for (DeletedRows place :
+                        PartitionOrder.placesOf(table, all, some, segments).orElseThrow()) {
+                    Batch content = contents.get((int) place.segment());
+                    IntStream.range(0, content.size())
+                            .filter(place.rows().inRisingOrder())
+                            .forEach(row -> found.add(content.column(0).get(row)));
+                }
+                assertThat(found)
+                        .containsExactlyInAnyOrderElementsOf(
+                                some.stream().asLongStream().boxed().toList());
+
+                BitSet every = new BitSet();
+                every.set(0, all.size());
+                assertThat(PartitionOrder.placesOf(table, all, every, segments)).isEmpty();
+            }
+        }
     }
 
     private static List<Cut> cut(Table table, long tableRows, LoadMemory memory, Path scratch) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +37,6 @@ class MaterializedViewsTest {
     }
 
     @Test
-    @KnownIssue(name = "fresh-view-waits-for-partitions-it-does-not-need", failsWith = "no replica delivered")
     void aLookupInAFreshViewNeedsOnlyItsOwnPartition() throws Exception {
         try (TestCluster own = TestCluster.start(5, "512m")) {
             own.execute(
@@ -67,6 +65,11 @@ class MaterializedViewsTest {
                     .findFirst()
                     .orElseThrow();
             own.execute(0, "SET tideline.partition_deadline = '3s'", lookup.formatted(depot));
+            // It does not wait for the deadline either.
+            own.execute(
+                    0,
+                    "SET tideline.partition_deadline = '1h'; SET statement_timeout = '2min'",
+                    lookup.formatted(depot));
         }
     }
 

@@ -8,7 +8,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -378,6 +380,42 @@ class WriteDoorTest {
                     heard.add(subscriber.readUntil('D'));
                 }
                 assertThat(heard).doesNotHaveDuplicates().hasSize(92);
+            }
+        }
+    }
+
+    @Test
+    void upsertsOfBusyKeysEachKeepTheirOwnRows() throws Exception {
+        // In one fresh segment, in a segment for each partition, and in one without a partition key.
+        for (String shape :
+                List.of("PRIMARY KEY (k))", "PRIMARY KEY (k)) PARTITION BY HASH (k) PARTITIONS 3", "UNIQUE (k))")) {
+            ok(one, "DROP TABLE IF EXISTS meters; CREATE TABLE meters (k int, n int, " + shape);
+            ok(one, "INSERT INTO meters SELECT g, 0 FROM generate_series(1, 5) g");
+            String bump = "INSERT INTO meters VALUES (%d, 0) ON CONFLICT (k) DO UPDATE SET n = meters.n + 1";
+            Set<String> returned = ConcurrentHashMap.newKeySet();
+            try (WireSession subscriber = new WireSession(cluster.url(0))) {
+                subscriber.post('Q', "SUBSCRIBE SELECT k, n FROM meters FROM NOW\0");
+                subscriber.readUntil('T');
+                inParallel(20, (client, session) -> {
+                    for (int round = 0; round < 20; round++) {
+                        String own = bump.formatted(1 + (client + round) % 5);
+                        // Nobody may hear of what a transaction itself has replaced.
+                        String reply = session.query(round % 4 == 0 ? own + "; " + own : own + " RETURNING k, n");
+                        assertThat(reply).doesNotContain("error");
+                        assertThat(round % 4 == 0 || returned.add(reply.substring(0, reply.indexOf(','))))
+                                .isTrue();
+                    }
+                });
+                assertThat(one.query("SELECT count(*), min(n), max(n) FROM meters"))
+                        .startsWith("(5|100|100)");
+                List<String> heard = new ArrayList<>();
+                for (int end : List.of(-1, -2)) {
+                    ok(one, "INSERT INTO meters VALUES (" + end + ", 0)");
+                    while (!heard.contains("(" + end + "|0)")) {
+                        heard.add(subscriber.readUntil('D'));
+                    }
+                }
+                assertThat(heard).doesNotHaveDuplicates().containsAll(returned).hasSize(402);
             }
         }
     }
