@@ -269,7 +269,7 @@ final class Queries {
                                     view.reading(tables, view.visibility().withheld(), caller),
                                     caller,
                                     leaves)
-                            .rows());
+                            .rowsUnlessStranded());
             Optional<KeptDashboards.Question> question =
                     measured || into.isPresent() || !mayUseKeeper(view, caller.settings())
                             ? Optional.empty()
