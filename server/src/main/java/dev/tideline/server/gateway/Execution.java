@@ -74,7 +74,7 @@ final class Execution implements Slot.Occupant, OwnRun {
     private volatile Double firstRowMillis;
     private volatile long rowCount;
     private boolean isDeclined;
-    private QueryCost expected;
+    private boolean endsIfStranded;
     private Consumer<KeptDashboards.Run> whenFinal = _ -> {};
 
     Execution(
@@ -105,14 +105,25 @@ final class Execution implements Slot.Occupant, OwnRun {
         whenFinal = listener;
     }
 
-    /** Returns once the queue lets it start. */
-    void awaitTurn(QueryCost cost) {
+    /** Takes a place in the queue, and gives what is done when its turn comes. */
+    CompletableFuture<Void> join(QueryCost cost) {
         snapshot = view.taken().version();
         hidesWork = view.visibility().hidesWork() && !account.has(Role.ADMIN);
         planningMillis = elapsedMillis();
-        expected = cost;
         slot = new Slot(id, account.login().id(), cost, this);
         queue.join(slot);
+        return slot.turn();
+    }
+
+    /** Gives up its place or its seat, if it has one. That may be repeated. */
+    void leaveQueue() {
+        if (slot != null) {
+            queue.leave(slot);
+        }
+    }
+
+    /** Once it has joined, returns when the queue lets it start. */
+    void awaitTurn() {
         for (Duration patience = Duration.ZERO; !slot.await(patience); patience = interruption.beforeWaiting()) {
             reports.queued();
             checkCancelled();
@@ -229,6 +240,12 @@ final class Execution implements Slot.Occupant, OwnRun {
         return new Rows(columns, this::next, this::close, running());
     }
 
+    /** Likewise, for work that its caller can do without. It fails with 58000 as soon as it waits only for partitions that are away. */
+    Rows rowsUnlessStranded() {
+        endsIfStranded = true;
+        return rows();
+    }
+
     /** For a subscription, whose rows come from other executions. Fails if it has been cancelled. */
     void reached(long commit, long rows) {
         snapshot = commit;
@@ -269,6 +286,9 @@ final class Execution implements Slot.Occupant, OwnRun {
             report();
             while (!cancelled && !running.isReady()) {
                 leaveIfSlow();
+                if (endsIfStranded && running.isStranded()) {
+                    throw new SqlException(SqlState.UNREACHABLE, "A partition is away, and was not waited for.");
+                }
                 running.awaitReady(interruption.beforeWaiting());
                 report();
             }
@@ -276,7 +296,7 @@ final class Execution implements Slot.Occupant, OwnRun {
             Batch batch = running.next(maxRows).orElse(null);
             if (batch == null) {
                 rowCount += running.written().stream().mapToLong(Segment::rows).sum();
-                whenFinal.accept(new KeptDashboards.Run(expected, System.nanoTime() - startedNanos, processorNanos()));
+                whenFinal.accept(new KeptDashboards.Run(System.nanoTime() - startedNanos, processorNanos()));
                 whenFinal = _ -> {};
                 end("final", null);
             } else {
@@ -323,9 +343,7 @@ final class Execution implements Slot.Occupant, OwnRun {
             if (running != null) {
                 running.close();
             }
-            if (slot != null) {
-                queue.leave(slot);
-            }
+            leaveQueue();
             view.close();
             outcome = summarize(state, error);
             if (isDeclined) {
