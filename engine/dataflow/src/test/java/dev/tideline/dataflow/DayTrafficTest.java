@@ -69,7 +69,9 @@ class DayTrafficTest {
                         .toList());
         trial.dataset.load(
                 table(2, "customers", 8, "customer", "tier"),
-                LongStream.range(0, CUSTOMERS).mapToObj(id -> List.of(id, id % 3)).toList());
+                LongStream.range(0, CUSTOMERS)
+                        .mapToObj(id -> List.of(id, id % 3))
+                        .toList());
         trial.on(SIZES, NODES, segment -> {
             int first = segment.partition() * NODES / PARTITIONS;
             int cell = Cells.of(first, NODES);
@@ -127,7 +129,8 @@ class DayTrafficTest {
 
     @Test
     void theCustomersGroupsAreShuffledInFewFetches() {
-        Sent sent = run(100, "SELECT customer, sum(pieces) AS s FROM events GROUP BY customer ORDER BY s DESC, 1 LIMIT 9");
+        Sent sent =
+                run(100, "SELECT customer, sum(pieces) AS s FROM events GROUP BY customer ORDER BY s DESC, 1 LIMIT 9");
 
         assertThat(sent.rows.stream().map(row -> Long.valueOf(row.getLast().toString())))
                 .containsExactlyElementsOf(totals(_ -> true, Event::customer).values().stream()
@@ -167,7 +170,9 @@ class DayTrafficTest {
     private static Map<Long, Long> totals(Sent sent) {
         Map<Long, Long> totals = new TreeMap<>();
         for (List<Object> row : sent.rows) {
-            assertThat(totals.put((Long) row.getFirst(), Long.valueOf(row.getLast().toString()))).isNull();
+            assertThat(totals.put(
+                            (Long) row.getFirst(), Long.valueOf(row.getLast().toString())))
+                    .isNull();
         }
         return totals;
     }
@@ -176,7 +181,9 @@ class DayTrafficTest {
         return new Table(
                 id,
                 name,
-                Stream.of(columns).map(column -> new Column(column, Type.BIGINT, false)).toList(),
+                Stream.of(columns)
+                        .map(column -> new Column(column, Type.BIGINT, false))
+                        .toList(),
                 List.of(0),
                 partitions);
     }

@@ -3,33 +3,33 @@ package dev.tideline.dataflow;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.plan.rewrite.Rewriter;
-import dev.tideline.plan.certify.Certifier;
-import dev.tideline.plan.certificate.Certificate;
-import dev.tideline.dataflow.protocol.Outbox;
-import dev.tideline.dataflow.gateway.RunningQuery;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.HashMap;
-import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.RowSet;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.Rewriter;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,17 +70,23 @@ class NamedBroadcastsTest {
     @Test
     void anotherGatewayDoesNotGatherRowsThatItKeeps() {
         Trial trial = trial(48);
-        join(trial, 1, 0);
+        int worker = workerOfAJoin(trial);
 
-        assertThat(scansOfSmall(trial, () -> join(trial, 47, 0))).isZero();
-        assertThat(scansOfSmall(trial, () -> join(trial, 46, 1))).as("another condition").isPositive();
-        QueryOptions afresh = new QueryOptions(false, true, 0, Duration.ofSeconds(30), false, Optional.empty(), false, false);
-        assertThat(scansOfSmall(trial, () -> sum(trial, 45, trial.snapshot(), sql(0), afresh))).as("with reuse off").isPositive();
+        assertThat(scansOfSmall(trial, () -> join(trial, worker, 0))).isZero();
+        assertThat(scansOfSmall(trial, () -> join(trial, worker, 1)))
+                .as("another condition")
+                .isPositive();
+        QueryOptions afresh =
+                new QueryOptions(false, true, 0, Duration.ofSeconds(30), false, Optional.empty(), false, false);
+        assertThat(scansOfSmall(trial, () -> sum(trial, worker, trial.snapshot(), sql(0), afresh)))
+                .as("with reuse off")
+                .isPositive();
     }
 
     @Test
     void keptRowsAreNotTakenForATableThatHasChanged() {
         Trial trial = trial(48);
+        int worker = workerOfAJoin(trial);
         Snapshot before = trial.snapshot();
         TableSnapshot small = Objects.requireNonNull(before.tables().get("small"));
         List<TableSnapshot> versions = List.of(
@@ -96,13 +102,25 @@ class NamedBroadcastsTest {
             tables.put("small", version);
             Snapshot snapshot = new Snapshot(2, tables);
             long whole = Long.parseLong(sum(trial, 0, snapshot, "SELECT sum(x) FROM small", QueryOptions.DEFAULT));
-            for (int gateway : List.of(1, 47)) {
-                assertThat(sum(trial, gateway, snapshot, sql, QueryOptions.DEFAULT)).isEqualTo(String.valueOf(2 * whole));
+            for (int gateway : List.of(1, worker, 1)) {
+                assertThat(sum(trial, gateway, snapshot, sql, QueryOptions.DEFAULT))
+                        .isEqualTo(String.valueOf(2 * whole));
             }
             answers.add(whole);
         }
 
         assertThat(answers).hasSize(4);
+    }
+
+    /** Runs the join through node 1, and returns a node of the last cell that it gave work. */
+    private static int workerOfAJoin(Trial trial) {
+        int[] last = {0};
+        trial.cluster.dropMessages((_, to, message) -> {
+            last[0] = message instanceof Message.Assign ? Math.max(last[0], to) : last[0];
+            return false;
+        });
+        join(trial, 1, 0);
+        return last[0];
     }
 
     private static String sum(Trial trial, int gateway, Snapshot snapshot, String sql, QueryOptions options) {
@@ -117,7 +135,8 @@ class NamedBroadcastsTest {
         int[] scans = {0};
         trial.cluster.dropMessages((_, _, message) -> {
             if (message instanceof Message.Assign assign && assign.definition().length > 0) {
-                Optional<Table> table = Outbox.JOBS.decode(assign.definition()).fragment().table();
+                Optional<Table> table =
+                        Outbox.JOBS.decode(assign.definition()).fragment().table();
                 scans[0] += table.equals(trial.dataset.table("small")) ? 1 : 0;
             }
             return false;
@@ -157,7 +176,8 @@ class NamedBroadcastsTest {
     }
 
     private static void join(Trial trial, int gateway, int from) {
-        Client client = new Client(trial.cluster, gateway, trial.certify(sql(from)), QueryOptions.DEFAULT, SECOND / 1000);
+        Client client =
+                new Client(trial.cluster, gateway, trial.certify(sql(from)), QueryOptions.DEFAULT, SECOND / 1000);
 
         assertThat(trial.cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
         assertThat(client.error()).isNull();

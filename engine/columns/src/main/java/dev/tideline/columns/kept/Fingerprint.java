@@ -1,8 +1,8 @@
 package dev.tideline.columns.kept;
 
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
 import dev.tideline.columns.LittleEndian;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 
 /** 128 bits of a cryptographic hash, which stand for all that went into it. */
 public record Fingerprint(long high, long low) {

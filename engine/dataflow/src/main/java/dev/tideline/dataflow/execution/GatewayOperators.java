@@ -1,9 +1,9 @@
 package dev.tideline.dataflow.execution;
 
-import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.frontier.PlanFrontiers;
 import dev.tideline.dataflow.gateway.Countdown;

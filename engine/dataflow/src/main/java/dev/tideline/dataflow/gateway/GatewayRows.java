@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.dataflow.frontier.Frontier;
 import dev.tideline.dataflow.frontier.LazyFrontier;
 import dev.tideline.dataflow.protocol.Split;

@@ -1,9 +1,8 @@
 package dev.tideline.dataflow.gateway;
 
-import java.util.TreeMap;
-import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.dataflow.measure.JobMeter;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -167,8 +167,10 @@ public final class Pass {
                     case Shuffle _ -> {
                         Reducers reducers = new Reducers(
                                 query, inputs.listed(), pipeline.divisibleInputs(), RowCost.of(pipeline.fragment()));
-                        boolean ofStates = inputs.madeAs().values().stream().allMatch(made -> made.form() instanceof OutputForm.Partials);
-                        Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes, ofStates);
+                        boolean ofStates = inputs.madeAs().values().stream()
+                                .allMatch(made -> made.form() instanceof OutputForm.Partials);
+                        Optional<List<Split>> seated =
+                                atHomes ? Optional.empty() : reducers.onGrid(output, stripes, ofStates);
                         isOnGrid = seated.isPresent();
                         yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
                     }

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;

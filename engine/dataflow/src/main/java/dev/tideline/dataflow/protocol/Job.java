@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;

@@ -1,24 +1,24 @@
 package dev.tideline.dataflow.reuse;
 
-import java.util.stream.IntStream;
-import java.util.LinkedHashSet;
-import dev.tideline.operators.join.KeptTable;
-import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.Vector;
+import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.dataflow.protocol.BroadcastName;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.operators.join.KeptTable;
 import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +129,9 @@ public final class KeptBroadcasts {
                     .findFirst();
             BroadcastName name = old.orElseGet(() -> new BroadcastName(query, serial.incrementAndGet()));
             names.put(input, name);
-            all.put(input, keep(name, known.getOrDefault(name, own), job.origins().get(input)));
+            all.put(
+                    input,
+                    keep(name, known.getOrDefault(name, own), job.origins().get(input)));
             old.ifPresent(_ -> sent.remove(input));
         });
         return names.isEmpty() ? new Named(job, job) : new Named(job.with(all, names), job.with(sent, names));
@@ -148,7 +150,9 @@ public final class KeptBroadcasts {
             if (rows == null) {
                 return Optional.empty();
             }
-            all.put(named.getKey(), keep(named.getValue(), rows, received.origins().get(named.getKey())));
+            all.put(
+                    named.getKey(),
+                    keep(named.getValue(), rows, received.origins().get(named.getKey())));
         }
         return Optional.of(received.with(all, received.names()));
     }
@@ -187,7 +191,8 @@ public final class KeptBroadcasts {
         }
         LinkedHashMap<BroadcastName, Rows> all = kept.get(LinkedHashMap::new);
         all.putLast(name, rows);
-        while (all.size() > MOST_KEPT || all.values().stream().mapToLong(Rows::keptBytes).sum() > mostBytes) {
+        while (all.size() > MOST_KEPT
+                || all.values().stream().mapToLong(Rows::keptBytes).sum() > mostBytes) {
             all.pollFirstEntry();
         }
         return rows;

@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.dataflow.reuse.KeptBroadcasts;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.reuse.KeptBroadcasts;
 import dev.tideline.operators.OperatorFactory.State;
 import dev.tideline.operators.Operators;
 import dev.tideline.operators.join.JoinTable;

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
@@ -28,6 +27,7 @@ import dev.tideline.dataflow.schedule.Branching;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.schedule.RelayTree;
 import dev.tideline.dataflow.schedule.StageScheduler;
+import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.operators.join.JoinTable;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Type;
+import dev.tideline.operators.join.JoinTable;
 import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.operators.scan.Scanner;
 import dev.tideline.plan.Expression;
@@ -94,10 +94,7 @@ final class RuntimeFilters {
     }
 
     private static List<RuntimeFilter> filters(
-            Plan.Join join,
-            PlanFragment side,
-            ToIntFunction<Plan.Join.Key> columnOf,
-            Maker maker) {
+            Plan.Join join, PlanFragment side, ToIntFunction<Plan.Join.Key> columnOf, Maker maker) {
         List<RuntimeFilter> filters = new ArrayList<>();
         for (int index = 0; index < join.keys().size(); index++) {
             Plan.Join.Key key = join.keys().get(index);

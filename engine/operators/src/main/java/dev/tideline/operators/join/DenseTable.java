@@ -1,6 +1,5 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
@@ -8,6 +7,7 @@ import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.JoinKind;
 import java.util.ArrayList;
@@ -44,7 +44,8 @@ final class DenseTable implements DirectTable {
     /** Null for the key, which is read from its twin. */
     private final @Nullable StoredColumn[] columns;
 
-    private DenseTable(JoinShape shape, long least, int places, int rows, long[] taken, @Nullable StoredColumn[] columns) {
+    private DenseTable(
+            JoinShape shape, long least, int places, int rows, long[] taken, @Nullable StoredColumn[] columns) {
         this.shape = shape;
         this.least = least;
         this.places = places;
@@ -79,7 +80,13 @@ final class DenseTable implements DirectTable {
             return Optional.empty();
         }
         int places = (int) (greatest - least) + 1;
-        DenseTable table = new DenseTable(shape, least, places, (int) rows, new long[Math.ceilDiv(places, Long.SIZE)], new StoredColumn[shape.right().types().size()]);
+        DenseTable table = new DenseTable(
+                shape,
+                least,
+                places,
+                (int) rows,
+                new long[Math.ceilDiv(places, Long.SIZE)],
+                new StoredColumn[shape.right().types().size()]);
         return table.tryToFill(right, memory) ? Optional.of(table) : Optional.empty();
     }
 

@@ -1,6 +1,5 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
@@ -8,6 +7,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.key.GroupHashTable;
+import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.operators.sort.BestSoFar;
 import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Reservation;
@@ -60,7 +60,8 @@ public final class JoinTable implements AutoCloseable {
         return new JoinTable(join, right, budget, false, Crew.ALONE, new KeptTable());
     }
 
-    private JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget, boolean manyLookups, Crew crew, KeptTable kept) {
+    private JoinTable(
+            Plan.Join join, List<Batch> right, MemoryBudget budget, boolean manyLookups, Crew crew, KeptTable kept) {
         if (join.kind() == JoinKind.FULL) {
             throw new IllegalArgumentException("A full join must see all its left rows in one place");
         }

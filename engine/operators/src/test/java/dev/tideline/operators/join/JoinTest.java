@@ -3,7 +3,6 @@ package dev.tideline.operators.join;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
@@ -18,6 +17,7 @@ import dev.tideline.operators.samples.Arrivals;
 import dev.tideline.operators.samples.FakeDisk;
 import dev.tideline.operators.samples.RandomRows;
 import dev.tideline.operators.samples.Recording;
+import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.SizeHint;
 import dev.tideline.plan.Expression;
@@ -164,13 +164,19 @@ class JoinTest {
         Plan input = RandomRows.input(types);
         List<Batch> rights = random.batches(
                 types,
-                LongStream.range(0, 100).mapToObj(key -> List.<Object>of(key, 150 - key)).toList());
+                LongStream.range(0, 100)
+                        .mapToObj(key -> List.<Object>of(key, 150 - key))
+                        .toList());
         Batch left = Batch.ofRows(
                 types,
-                LongStream.range(0, 200).mapToObj(key -> List.<Object>of(key, key / 2)).toList());
+                LongStream.range(0, 200)
+                        .mapToObj(key -> List.<Object>of(key, key / 2))
+                        .toList());
         KeptTable kept = new KeptTable();
         for (int turn = 0; turn < 8; turn++) {
-            JoinKind kind = turn == 0 ? JoinKind.INNER : random.oneOf(List.of(JoinKind.INNER, JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI));
+            JoinKind kind = turn == 0
+                    ? JoinKind.INNER
+                    : random.oneOf(List.of(JoinKind.INNER, JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI));
             Plan.Join.Key key = new Plan.Join.Key(random.below(2), random.below(2), false);
             Plan.Join join = new Plan.Join(kind, input, input, List.of(key), Expression.TRUE);
             Recording afresh = new Recording();

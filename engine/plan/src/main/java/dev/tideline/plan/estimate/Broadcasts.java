@@ -1,8 +1,8 @@
 package dev.tideline.plan.estimate;
 
-import dev.tideline.plan.Plan;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Cells;
+import dev.tideline.plan.Plan;
 
 /**
  * Chooses between broadcasting a join's right side and shuffling both. The search for a join order must foresee what

@@ -1,11 +1,11 @@
 package dev.tideline.plan.placement;
 
-import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.Witness;
+import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Broadcasts;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
@@ -137,10 +137,10 @@ final class JoinPlacement {
                         && !(planner.estimates.hasSamples() && join.left() instanceof Plan.Grouped)
                 ? rightRows() > SEMI_JOIN_DOUBT * mostRows
                 : broadcasts.shuffleIsBetter(
-                                rightRows(),
-                                volume(join.right()),
-                                volume(join.left()),
-                                planner.estimates.hasSamples() && !step.early());
+                        rightRows(),
+                        volume(join.right()),
+                        volume(join.left()),
+                        planner.estimates.hasSamples() && !step.early());
     }
 
     /** Only the nodes that scan the left side get a broadcast. If a few of many do, it costs less than a shuffle's two hops. */
