@@ -111,7 +111,7 @@ class DayTrafficTest {
         Sent sent = run(100, "SELECT depot, sum(pieces) FROM events GROUP BY depot");
 
         assertThat(totals(sent)).isEqualTo(totals(_ -> true, Event::depot));
-        assertOneScan(sent, 700_000);
+        assertOneScan(sent, 550_000);
     }
 
     @Test
@@ -137,7 +137,7 @@ class DayTrafficTest {
                         .sorted(Comparator.reverseOrder())
                         .limit(9)
                         .toList());
-        assertThat(sent.messages.get("Fetch")).as("%s", sent.messages).isLessThan(7 * NODES);
+        assertThat(sent.messages.get("Fetch")).as("%s", sent.messages).isLessThan(20 * NODES);
     }
 
     private static void assertOneScan(Sent sent, long mostBytes) {

@@ -19,7 +19,7 @@ import java.util.Optional;
  * rows that it reads. All nodes agree on it. journal/decisions/coordination/small-tables-stay-on-the-nodes.md has the figures.
  */
 record BroadcastOrigins(Query query, TableSplits tables) {
-    private static final int MOST_SEGMENTS = 1024;
+    private static final int MOST_SPLITS = 1024;
     private static final Codec<Origin> ORIGINS = Codec.of(Origin.class);
 
     /** All that a worker would be told, but for the numbers of the plan's nodes. */
@@ -42,9 +42,13 @@ record BroadcastOrigins(Query query, TableSplits tables) {
         if (!top.subtree().stream().allMatch(this::isPlain)) {
             return Optional.empty();
         }
+        List<Split> splits = tables.of(WorkerStages.fragment(top));
+        if (splits.size() > MOST_SPLITS) {
+            return Optional.empty();
+        }
         Origin origin = new Origin(
                 top.subtree().stream().map(PhysicalNode::operation).toList(),
-                tables.of(WorkerStages.fragment(top)).stream().map(Split::work).toList());
+                splits.stream().map(Split::work).toList());
         return Optional.of(Fingerprint.of(ORIGINS.encode(origin)));
     }
 
@@ -54,7 +58,6 @@ record BroadcastOrigins(Query query, TableSplits tables) {
                 || (node.operation() instanceof Operation.Scan scan
                         && scan.cut() instanceof Operation.Scan.RowRanges
                         && tables.plan().scans().get(node.id()) instanceof ScanInput.Segments stored
-                        && stored.segments().size() <= MOST_SEGMENTS
-                        && stored.rows() <= query.sizes().mostSplitRows());
+                        && stored.segments().size() <= MOST_SPLITS);
     }
 }

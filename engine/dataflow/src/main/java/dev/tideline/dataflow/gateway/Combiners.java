@@ -35,13 +35,13 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
     /** A fetch should bring this much for each row that makes a reducer worthwhile, or its messages cost more than its rows. */
     private static final int FETCH_BYTES_PER_REDUCER_ROW = 2;
 
-    /** In a crowd no core is idle, so more reducers save no time. And states are sent in about a quarter of their bytes. */
-    private static final int TIMES_LARGER = 4;
+    /** There, no core is idle, so more reducers save no time. */
+    private static final int TIMES_IN_A_CROWD = 4;
 
-    static long leastFetchBytes(Query query, boolean ofStates) {
+    static long leastFetchBytes(Query query) {
         return FETCH_BYTES_PER_REDUCER_ROW
                 * query.sizes().leastReducerRows()
-                * (ofStates || query.health().tempo() == Tempo.CROWDED ? TIMES_LARGER : 1);
+                * (query.health().tempo() == Tempo.CROWDED ? TIMES_IN_A_CROWD : 1);
     }
 
     /** Into how many stripes these pieces' bytes are worth cutting. Zero if reducers are better off fetching them as they are. */
@@ -62,7 +62,7 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
         int seats = grid.seatsPerDistrict();
         long needed =
                 Math.ceilDiv(bytes * 5 / 4 / districts, query.sizes().memory().mostReducerBytes());
-        long worthwhile = bytes / holders / leastFetchBytes(query, form instanceof OutputForm.Partials);
+        long worthwhile = bytes / holders / leastFetchBytes(query);
         long wanted = needed > seats
                 ? Math.ceilDiv(needed, seats) * seats
                 : Math.clamp(worthwhile, Math.max(1, needed), seats);
