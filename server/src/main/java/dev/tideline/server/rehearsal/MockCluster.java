@@ -46,7 +46,14 @@ final class MockCluster implements AutoCloseable {
     private final Planner planner = new Planner(Evaluator::fold);
     private final List<ThreadedHost> hosts = new ArrayList<>();
     private final List<Engine> engines = new ArrayList<>();
-    private final ScheduledExecutorService control = controlThread();
+    private final ScheduledExecutorService control = new ScheduledThreadPoolExecutor(
+            1,
+            Thread.ofPlatform()
+                    .name("rehearsal")
+                    .stackSize(DeepStack.BYTES)
+                    .daemon()
+                    .factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
 
     private long runs;
 
@@ -62,17 +69,6 @@ final class MockCluster implements AutoCloseable {
                     (_, _) -> CompletableFuture.failedFuture(new IllegalStateException("A rehearsal only reads")),
                     new MemoryBudget(tables.bytesPerEngine())));
         }
-    }
-
-    static ScheduledExecutorService controlThread() {
-        return new ScheduledThreadPoolExecutor(
-                1,
-                Thread.ofPlatform()
-                        .name("rehearsal")
-                        .stackSize(DeepStack.BYTES)
-                        .daemon()
-                        .factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
     }
 
     /** Takes a query from its text to its encoded rows, and returns how many those are. */

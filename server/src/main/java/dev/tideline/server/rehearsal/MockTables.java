@@ -1,7 +1,5 @@
 package dev.tideline.server.rehearsal;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.LongVector;
@@ -30,7 +28,6 @@ import java.util.stream.LongStream;
 /** Segments in memory, with the usual types, keys of few and many values, skew and NULLs. Once filled, any thread may read. */
 final class MockTables implements SegmentSource {
     static final int NODES = 3;
-    static final String FACTS_NAME = "facts";
 
     /** How large the table of facts is. */
     enum Size {
@@ -94,13 +91,12 @@ final class MockTables implements SegmentSource {
     private final List<EncodedSegment> files = new ArrayList<>();
     private final Map<Long, SegmentReader> readers = new ConcurrentHashMap<>();
     private final Map<String, TableSnapshot> tables = new HashMap<>();
-    private final Map<String, Batch> firstRows = new HashMap<>();
 
     /** @param betweenSegments may wait for a better time */
     MockTables(Size size, Runnable betweenSegments) {
         this.size = size;
         fill(
-                new Table(1, FACTS_NAME, FACTS, List.of(0), size.partitions),
+                new Table(1, "facts", FACTS, List.of(0), size.partitions),
                 size.keys,
                 ROWS_PER_KEY,
                 this::fact,
@@ -121,10 +117,6 @@ final class MockTables implements SegmentSource {
 
     Snapshot snapshot() {
         return new Snapshot(1, Map.copyOf(tables));
-    }
-
-    Batch someRows(String table) {
-        return requireNonNull(firstRows.get(table));
     }
 
     Optional<Table> named(String name) {
@@ -190,7 +182,6 @@ final class MockTables implements SegmentSource {
                 }
             }
             batches.add(Batch.ofRows(types, rows));
-            firstRows.putIfAbsent(table.name(), batches.getFirst());
             EncodedSegment file = SegmentWriter.encode(table, batches);
             List<Integer> replicas = List.of(partition % NODES, (partition + 1) % NODES, (partition + 2) % NODES);
             segments.add(new Segment(

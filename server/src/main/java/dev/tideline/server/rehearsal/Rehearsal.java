@@ -34,9 +34,6 @@ public final class Rehearsal {
     /** Enough for loops over rows to be optimised. A method that each query calls once waits for real profiles. */
     private static final int QUERIES = 700;
 
-    /** The first shapes, which a {@link DryGateway} runs too. */
-    static final int COMMON_SHAPES = 27;
-
     private static final long LEAST_HEAP_FOR_LARGE_TABLES = 6L << 30;
 
     private record ThisMachine(OperatingSystemMXBean system, LongSupplier activity) implements SpareTime.Machine {
@@ -122,11 +119,11 @@ public final class Rehearsal {
                 try (MockCluster first = smallCluster(small);
                         MockCluster second = largeCluster(large);
                         MockCluster third = smallCluster(large)) {
-                    rehearse(List.of(first, second, first, third), small, beforeQuery);
+                    rehearse(List.of(first, second, first, third), beforeQuery);
                 }
             } else {
                 try (MockCluster only = smallCluster(small)) {
-                    rehearse(List.of(only), small, beforeQuery);
+                    rehearse(List.of(only), beforeQuery);
                 }
             }
             do {
@@ -142,20 +139,14 @@ public final class Rehearsal {
         }
     }
 
-    private static void rehearse(List<MockCluster> clusters, MockTables small, Runnable beforeQuery) {
+    private static void rehearse(List<MockCluster> clusters, Runnable beforeQuery) {
         List<String> shapes = shapes();
-        try (DryGateway gateway = new DryGateway(small)) {
-            for (int round = 0, number = 0; number < QUERIES; round++) {
-                clusters.forEach(MockCluster::emptyCache);
-                for (int shape = 0; shape < shapes.size(); shape++, number++) {
-                    String text = shapes.get(shape).replace("?", Integer.toString(10 + number * 37 % 89));
-                    beforeQuery.run();
-                    clusters.get((round + shape) % clusters.size()).run(text);
-                    if (shape < Integer.getInteger("dry", COMMON_SHAPES)) {
-                        beforeQuery.run();
-                        gateway.run(text);
-                    }
-                }
+        for (int round = 0, number = 0; number < QUERIES; round++) {
+            clusters.forEach(MockCluster::emptyCache);
+            for (int shape = 0; shape < shapes.size(); shape++, number++) {
+                beforeQuery.run();
+                clusters.get((round + shape) % clusters.size())
+                        .run(shapes.get(shape).replace("?", Integer.toString(10 + number * 37 % 89)));
             }
         }
     }
