@@ -36,12 +36,16 @@ public final class SegmentPage {
     record Placed(long place, Segment segment) {}
 
     /** A summary is null until it is wanted. */
-    private record Unpacked(List<Placed> entries, int[] rowCounts, Summary[] summaries) {}
+    private record Unpacked(List<Placed> entries, Summary[] summaries) {}
 
     private final byte[] packed;
     private final int partition;
     private final int size;
     private final int columns;
+
+    /** Null unless it is small. Every query wants them of hundreds of such pages. */
+    private final int[] keptRowCounts;
+
     private final long rows;
     private final long deletedRows;
     private final long bytes;
@@ -71,7 +75,8 @@ public final class SegmentPage {
         if (size == 0) {
             throw new MalformedException("A page has no segments");
         }
-        in.readInts(size);
+        int[] rowCounts = in.readInts(size);
+        keptRowCounts = isSmall() ? rowCounts : null;
         for (int section = 0; section <= columns; section++) {
             in.skip(in.readCount());
         }
@@ -127,6 +132,7 @@ public final class SegmentPage {
         this.columns = columns;
         partition = narrow.partition;
         size = narrow.size;
+        keptRowCounts = narrow.keptRowCounts;
         rows = narrow.rows;
         deletedRows = narrow.deletedRows;
         bytes = narrow.bytes;
@@ -150,6 +156,7 @@ public final class SegmentPage {
         this.maskedSinceMillis = maskedSinceMillis;
         partition = old.partition;
         size = old.size;
+        keptRowCounts = old.keptRowCounts;
         columns = old.columns;
         rows = old.rows;
         bytes = old.bytes;
@@ -380,7 +387,7 @@ public final class SegmentPage {
 
     /** How many rows each segment has. Perhaps not a copy. */
     int[] rowCounts() {
-        return isSmall() ? unpacked().rowCounts() : afterHeader().readInts(size);
+        return isSmall() ? keptRowCounts : afterHeader().readInts(size);
     }
 
     /** As {@link #column}, for queries. Perhaps not a copy. */
@@ -516,8 +523,7 @@ public final class SegmentPage {
     }
 
     private Unpacked unpacked() {
-        return kept.get(
-                () -> new Unpacked(List.copyOf(entries(true)), afterHeader().readInts(size), new Summary[columns]));
+        return kept.get(() -> new Unpacked(List.copyOf(entries(true)), new Summary[columns]));
     }
 
     private static byte[] packIdentities(List<Placed> entries) {

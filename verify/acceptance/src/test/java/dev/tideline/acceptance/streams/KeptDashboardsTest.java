@@ -133,6 +133,13 @@ class KeptDashboardsTest {
     }
 
     @Test
+    void aPanelWithManyRowsIsWaitedFor() throws Exception {
+        String panel = "SELECT n % 9500, count(*), sum(charge), max(n) FROM loads WHERE n > 0 GROUP BY 1";
+        awaitKept(panel);
+        assertRight(0, panel);
+    }
+
+    @Test
     void aSilentKeeperCostsOnlyTime() throws Exception {
         String panel = "SELECT note, sum(charge) FROM loads GROUP BY note";
         for (int silent = 0; silent < NODES; silent++) {
