@@ -215,7 +215,7 @@ public final class Node {
                 handover,
                 new KeptDashboards(catalog, transport, storage, engine, queue, log, budget),
                 lake);
-        handover.start(database::startOn, listener::isServing);
+        handover.start(database, database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log, sources));
         readiness.watch(catalog, handover, storage);
         http.explainReadiness(readiness::remark);

@@ -115,6 +115,11 @@ public interface Catalog {
         return isUp(node) && !health().isCut(self(), node);
     }
 
+    /** Within reach, and neither slow nor cut off, so that this node would not have to wait for it. A hint, and free. */
+    default boolean isWell(int node) {
+        return isWithinReach(node) && !health().isImpaired(node);
+    }
+
     /** Whether this node is cut from all others, though they are up. A hint, and free. */
     default boolean reachesNobody() {
         return false;

@@ -144,6 +144,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isWell);
         fresh = new PatientReads(self(), copy, reads, sharedReads, this::tree, liveness, transport.lag(), () -> closed);
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
+        spread.passOverAllBut(liveness::isWell);
         proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
         archive = new CatalogArchive(settings.directory().resolve("past"), transport, copy, this::isWithinReach);
         succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
@@ -338,7 +339,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     public Outcome submit(Command command) {
         Duration patience = tree().hasFarNodes() ? WRITE_PATIENCE_AMONG_MANY : WRITE_PATIENCE;
         if (tree().isFar(self())) {
-            spread.followClosely(); // Its own entry comes back by way of its parent.
+            spread.followClosely(); // Its own entry comes back by way of its uplink.
         }
         return new Submission(copy, fresh, proposals, liveness::isUp, patience).submit(command);
     }

@@ -49,10 +49,17 @@ public final class ShortTurns {
     private static final int IDLE_POLICY = 5;
     private static final int NICE_OFFSET = 16;
     private static final int FAVOURED_NICE = -20;
+
+    /** Before ordinary threads, without starving the compilers, but with a 28th of a favoured thread's share. */
+    private static final int SECOND_NICE = -5;
+
     private static final Map<String, Long> GET_THREAD_ID = Map.of("amd64", 186L, "aarch64", 178L);
 
-    /** The system's ids of the threads that have asked. Guarded by the class, as are the next three. */
-    private static final Map<Thread, Long> THREAD_IDS = new WeakHashMap<>();
+    /** @param id the system's */
+    private record Asker(long id, int favouredNice) {}
+
+    /** The threads that have asked. Guarded by the class, as are the next three. */
+    private static final Map<Thread, Asker> ASKERS = new WeakHashMap<>();
 
     private static final MemorySegment ATTRIBUTES = Arena.global().allocate(ATTRIBUTE_BYTES, Long.BYTES);
     private static final Set<Long> COLLECTOR_IDS = new HashSet<>();
@@ -61,18 +68,31 @@ public final class ShortTurns {
     private ShortTurns() {}
 
     public static ThreadFactory threads(Thread.Builder.OfPlatform builder) {
+        return threads(builder, FAVOURED_NICE);
+    }
+
+    /** For work that grows with what other nodes do. On a slow node it gets only the time that the favoured threads leave. */
+    public static ThreadFactory secondaryThreads(Thread.Builder.OfPlatform builder) {
+        return threads(builder, SECOND_NICE);
+    }
+
+    private static ThreadFactory threads(Thread.Builder.OfPlatform builder, int favouredNice) {
         ThreadFactory plain = builder.factory();
         return work -> plain.newThread(() -> {
-            forThisThread();
+            forThisThread(favouredNice);
             work.run();
         });
     }
 
-    public static synchronized void forThisThread() {
+    public static void forThisThread() {
+        forThisThread(FAVOURED_NICE);
+    }
+
+    private static synchronized void forThisThread(int favouredNice) {
         if (SYSTEM_CALL != null) {
             long id = idOfThisThread();
-            THREAD_IDS.put(Thread.currentThread(), id);
-            schedule(id, TURN_NANOS);
+            ASKERS.put(Thread.currentThread(), new Asker(id, favouredNice));
+            schedule(id, TURN_NANOS, favouredNice);
         }
     }
 
@@ -104,17 +124,17 @@ public final class ShortTurns {
 
     /** Tells the system again what it knows. A slow node could not afford to run that code for the first time. */
     public static synchronized void scheduleAll() {
-        for (Map.Entry<Thread, Long> thread : THREAD_IDS.entrySet()) {
+        for (Map.Entry<Thread, Asker> thread : ASKERS.entrySet()) {
             if (thread.getKey().isAlive()) {
-                schedule(thread.getValue(), TURN_NANOS);
+                schedule(thread.getValue().id(), TURN_NANOS, thread.getValue().favouredNice());
             }
         }
         for (long id : COLLECTOR_IDS) {
-            schedule(id, USUAL_TURN);
+            schedule(id, USUAL_TURN, FAVOURED_NICE);
         }
     }
 
-    private static void schedule(long thread, long turnNanos) {
+    private static void schedule(long thread, long turnNanos, int favouredNice) {
         // The first thread keeps the priority that the process was started with.
         if (call(SET_ATTRIBUTES + 1, PROCESS_ID, ATTRIBUTES, ATTRIBUTE_BYTES) != 0) {
             return;
@@ -124,7 +144,7 @@ public final class ShortTurns {
         // SCHED_FLAG_RESET_ON_FORK: threads that this one starts keep the usual turns.
         ATTRIBUTES.set(JAVA_LONG, FLAGS_OFFSET, 1);
         ATTRIBUTES.set(JAVA_LONG, RUNTIME_OFFSET, turnNanos);
-        ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, areFavoured ? FAVOURED_NICE : usualNice);
+        ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, areFavoured ? Math.min(favouredNice, usualNice) : usualNice);
         if (call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0) != 0 && areFavoured) {
             ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, usualNice);
             call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0);

@@ -38,6 +38,7 @@ import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Signature;
+import dev.tideline.server.session.StandIn;
 import dev.tideline.server.session.Transaction;
 import dev.tideline.server.subscribe.Subscription;
 import dev.tideline.server.subscribe.SubscriptionNode;
@@ -141,6 +142,11 @@ public final class Gateway implements Database {
     @Override
     public Standing standing() {
         return handover.standing();
+    }
+
+    @Override
+    public Optional<StandIn> standIn(Caller caller) {
+        return handover.standIn(caller);
     }
 
     /** As {@link OwnRun.OnBasis}. */

@@ -234,7 +234,8 @@ final class RowWrites {
             Consumer<Batch> out = condition
                     .<Consumer<Batch>>map(wanted -> new CopyFilter(wanted, table, discount.andThen(all)))
                     .orElse(all);
-            InputStream data = data(mapping.given().size(), copy.format().binary(), write);
+            InputStream data = request.data()
+                    .orElseGet(() -> data(mapping.given().size(), copy.format().binary(), write));
             try (CopyMemory.Grant grant = grantFor(write.caller())) {
                 new PacedRecords(
                                 data,

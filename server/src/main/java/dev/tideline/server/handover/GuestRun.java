@@ -42,9 +42,7 @@ import org.jspecify.annotations.Nullable;
  * A coordinator's end of a read that another node's client asked for. It runs on a thread of its own, as a session would,
  * and its gateway is to it a client that reads no faster than it allows.
  */
-final class GuestRun implements Client {
-    private static final int TICKS_WITHOUT_GATEWAY = 20;
-
+final class GuestRun implements Guest, Client {
     private final int gateway;
     private final StartRun start;
     private final HandoverNode node;
@@ -68,19 +66,20 @@ final class GuestRun implements Client {
         this.allowedBytes = start.windowBytes();
     }
 
-    int gateway() {
+    @Override
+    public int gateway() {
         return gateway;
     }
 
-    /** The gateway still wants it, and takes so many bytes in all. */
-    synchronized void allow(long bytes) {
+    @Override
+    public synchronized void allow(long bytes) {
         ticksUnheard.set(0);
         allowedBytes = Math.max(allowedBytes, bytes);
         notifyAll();
     }
 
-    /** It ends without a word. A gateway that still wants it finds it lost, and does not take that for a cancel. */
-    void stop() {
+    @Override
+    public void stop() {
         stopped = true;
         Interruption known = interruption;
         if (known != null) {
@@ -88,15 +87,15 @@ final class GuestRun implements Client {
         }
     }
 
-    /** Call once a second. */
-    void tick() {
+    @Override
+    public void tick() {
         if (ticksUnheard.incrementAndGet() > TICKS_WITHOUT_GATEWAY) {
             stop();
         }
     }
 
-    /** On a thread of its own. Any thread may call the rest. */
-    void run() {
+    @Override
+    public void run() {
         PortableStatement read = start.read();
         Caller caller;
         try {

@@ -8,11 +8,12 @@ import dev.tideline.server.handover.HandoverMessage.RunNews;
 import dev.tideline.transport.ShortTurns;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
-/** The reads that this node coordinates for gateways. Thread-safe. */
+/** The statements that this node coordinates for gateways. Thread-safe. */
 final class GuestRuns {
     /** Of other nodes' clients. Its own are limited by their connections. */
     private static final int MOST_RUNS = 256;
@@ -25,7 +26,7 @@ final class GuestRuns {
     private static final Duration LOOK = Duration.ofMillis(50);
 
     private final HandoverNode node;
-    private final Map<Long, GuestRun> running = new ConcurrentHashMap<>();
+    private final Map<Long, Guest> running = new ConcurrentHashMap<>();
     private final Executor threads = Executors.newCachedThreadPool(ShortTurns.threads(
             Thread.ofPlatform().name("guest").stackSize(STACK_BYTES).daemon()));
     private volatile long lastDealingsNanos = System.nanoTime() - LINGER_NANOS;
@@ -34,7 +35,7 @@ final class GuestRuns {
         this.node = node;
     }
 
-    void start(long id, GuestRun run) {
+    void start(long id, Guest run) {
         int gateway = run.gateway();
         if (gateway != node.self() && running.size() >= MOST_RUNS) {
             decline(gateway, id);
@@ -60,7 +61,7 @@ final class GuestRuns {
 
     /** A gateway that has had a run's last event ignores that it is lost. */
     void allow(int gateway, AllowBytes allow) {
-        GuestRun run = running.get(allow.run());
+        Guest run = running.get(allow.run());
         if (run != null) {
             run.allow(allow.bytes());
         } else {
@@ -68,20 +69,24 @@ final class GuestRuns {
         }
     }
 
+    Optional<GuestSession> session(long id) {
+        return running.get(id) instanceof GuestSession session ? Optional.of(session) : Optional.empty();
+    }
+
     void stop(long id) {
-        GuestRun run = running.get(id);
+        Guest run = running.get(id);
         if (run != null) {
             run.stop();
         }
     }
 
     void lost(int gateway) {
-        running.values().stream().filter(run -> run.gateway() == gateway).forEach(GuestRun::stop);
+        running.values().stream().filter(run -> run.gateway() == gateway).forEach(Guest::stop);
     }
 
     /** Call once a second. */
     void tick() {
-        running.values().forEach(GuestRun::tick);
+        running.values().forEach(Guest::tick);
     }
 
     /** A statement of that gateway, or its last event, may be on its way. */
@@ -105,7 +110,7 @@ final class GuestRuns {
         }
     }
 
-    private void decline(int gateway, long id) {
+    void decline(int gateway, long id) {
         noteDealings(gateway);
         node.post().send(gateway, new RunNews(id, 0, new RunDeclined(false)));
     }

@@ -6,17 +6,23 @@ import dev.tideline.catalog.liveness.Slowness;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.server.handover.HandoverMessage.AllowBytes;
+import dev.tideline.server.handover.HandoverMessage.AllowCommit;
 import dev.tideline.server.handover.HandoverMessage.AskPace;
+import dev.tideline.server.handover.HandoverMessage.CancelWrite;
+import dev.tideline.server.handover.HandoverMessage.CopyData;
 import dev.tideline.server.handover.HandoverMessage.KeepVersions;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
 import dev.tideline.server.handover.HandoverMessage.StartRun;
+import dev.tideline.server.handover.HandoverMessage.StartSession;
 import dev.tideline.server.handover.HandoverMessage.StopRun;
 import dev.tideline.server.handover.HandoverMessage.TellPace;
 import dev.tideline.server.resume.ReadBasis;
+import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Database.Standing;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
+import dev.tideline.server.session.StandIn;
 import dev.tideline.server.system.Ports;
 import dev.tideline.storage.Storage;
 import dev.tideline.transport.Address;
@@ -80,9 +86,11 @@ public final class Handover {
         this.guests = new GuestRuns(node);
     }
 
-    /** It takes other nodes' reads only while it serves clients. */
-    public void start(OwnRun.OnBasis runs, BooleanSupplier isServing) {
-        transport.listen(CHANNEL, (from, bytes) -> receive(from, HandoverMessage.CODEC.decode(bytes), runs, isServing));
+    /** It takes other nodes' statements only while it serves clients. */
+    public void start(Database database, OwnRun.OnBasis runs, BooleanSupplier isServing) {
+        transport.listen(
+                CHANNEL,
+                (from, bytes) -> receive(from, HandoverMessage.CODEC.decode(bytes), database, runs, isServing));
         transport.onPeerLost(CHANNEL, lost -> {
             node.helpers().lost(lost);
             remote.lost(lost);
@@ -112,6 +120,14 @@ public final class Handover {
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
     }
 
+    /** Empty unless this node is slow, while most are not. */
+    public Optional<StandIn> standIn(Caller caller) {
+        sampler.awaitVerdict();
+        boolean isWanted = node.pace().isSlow()
+                && (catalog.isSlow(node.self()) || node.helpers().isSlowerThanItsNeighbours());
+        return isWanted ? Optional.of(new PassedStatement(node, remote, caller)) : Optional.empty();
+    }
+
     /** Call once the node no longer serves. Returns how many of other nodes' statements still run at the deadline. */
     public int awaitGuests(long deadlineNanos) throws InterruptedException {
         for (int other : ring(catalog.local().members())) {
@@ -138,9 +154,16 @@ public final class Handover {
         return new Standing(Long.hashCode(node.catalog().local().identity()), others, isCutOff || isSlowerThanOthers());
     }
 
-    private void receive(int from, HandoverMessage message, OwnRun.OnBasis runs, BooleanSupplier isServing) {
+    private void receive(
+            int from, HandoverMessage message, Database database, OwnRun.OnBasis runs, BooleanSupplier isServing) {
         switch (message) {
             case StartRun start -> guests.start(start.run(), new GuestRun(from, start, node, runs));
+            case StartSession start
+            when isServing.getAsBoolean() -> guests.start(start.run(), new GuestSession(from, start, node, database));
+            case StartSession start -> guests.decline(from, start.run());
+            case CopyData(long run, byte[] bytes) -> guests.session(run).ifPresent(session -> session.take(bytes));
+            case AllowCommit(long run) -> guests.session(run).ifPresent(GuestSession::allowCommit);
+            case CancelWrite(long run) -> guests.session(run).ifPresent(GuestSession::cancel);
             case AllowBytes allow -> guests.allow(from, allow);
             case StopRun(long run) -> guests.stop(run);
             case RunNews news -> remote.receive(from, news);

@@ -6,6 +6,9 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.Recurrence;
+import dev.tideline.server.session.LoadIdStage;
+import dev.tideline.server.session.Signature;
+import java.time.Instant;
 import java.util.List;
 
 /** Between a gateway, which holds a client's socket, and the coordinator that runs a statement for it. */
@@ -21,6 +24,20 @@ sealed interface HandoverMessage {
      */
     record StartRun(long run, PortableStatement read, QueryTicket ticket, boolean sign, long windowBytes)
             implements HandoverMessage {}
+
+    /** Asks for a statement to be described, or to be run as a transaction that began at that time. */
+    record StartSession(long run, PortableStatement statement, int connection, Instant began, boolean onlyDescribes)
+            implements HandoverMessage {}
+
+    /** All of it, in answer to {@link RunWantsData}. */
+    @SuppressWarnings("ArrayRecordComponent") // It is only passed on.
+    record CopyData(long run, byte[] bytes) implements HandoverMessage {}
+
+    /** Nothing is saved without this, so until it is sent the gateway may cancel the write or run it elsewhere. */
+    record AllowCommit(long run) implements HandoverMessage {}
+
+    /** For a write that may commit. Its verdict says whether this came in time. */
+    record CancelWrite(long run) implements HandoverMessage {}
 
     /** How much may have been sent in all. It is repeated every second, and a run that hears none stops. */
     record AllowBytes(long run, long bytes) implements HandoverMessage {}
@@ -40,8 +57,9 @@ sealed interface HandoverMessage {
     sealed interface RunEvent {
         default boolean isLast() {
             return switch (this) {
-                case RunFinal _, RunFailed _, RunDeclined _, RunLost _ -> true;
-                case RunOpened _, RunRows _, RunNotice _, RunProgress _, RunBounds _ -> false;
+                case RunFinal _, RunDescribed _, RunWritten _, RunFailed _, RunDeclined _, RunLost _ -> true;
+                case RunOpened _, RunRows _, RunNotice _, RunProgress _, RunBounds _, RunWantsData _, RunPrepared _ ->
+                    false;
             };
         }
 
@@ -53,6 +71,7 @@ sealed interface HandoverMessage {
                 case RunProgress(String sentence) -> sentence.length();
                 case RunBounds(String json) -> json.length();
                 case RunOpened _, RunFinal _, RunFailed _, RunDeclined _, RunLost _ -> 0;
+                case RunDescribed _, RunWantsData _, RunPrepared _, RunWritten _ -> 0;
             };
         }
     }
@@ -68,6 +87,15 @@ sealed interface HandoverMessage {
     record RunProgress(String sentence) implements RunEvent {}
 
     record RunBounds(String json) implements RunEvent {}
+
+    record RunDescribed(Signature signature) implements RunEvent {}
+
+    record RunWantsData(int columns, boolean binary) implements RunEvent {}
+
+    /** A write waits for {@link AllowCommit}. */
+    record RunPrepared() implements RunEvent {}
+
+    record RunWritten(String tag, LoadIdStage loadId) implements RunEvent {}
 
     record RunFinal() implements RunEvent {}
 

@@ -6,13 +6,20 @@ import dev.tideline.columns.Type;
 import dev.tideline.plan.Plan;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.handover.HandoverMessage.AllowBytes;
+import dev.tideline.server.handover.HandoverMessage.AllowCommit;
+import dev.tideline.server.handover.HandoverMessage.CopyData;
+import dev.tideline.server.handover.HandoverMessage.RunDescribed;
 import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunFinal;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
 import dev.tideline.server.handover.HandoverMessage.RunOpened;
+import dev.tideline.server.handover.HandoverMessage.RunPrepared;
 import dev.tideline.server.handover.HandoverMessage.RunRows;
+import dev.tideline.server.handover.HandoverMessage.RunWantsData;
+import dev.tideline.server.handover.HandoverMessage.RunWritten;
 import dev.tideline.server.handover.HandoverMessage.StartRun;
+import dev.tideline.server.handover.HandoverMessage.StartSession;
 import dev.tideline.server.handover.HandoverMessage.StopRun;
 import dev.tideline.server.handover.HandoverMessage.TellPace;
 import dev.tideline.server.resume.QueryTicket;
@@ -21,12 +28,19 @@ import dev.tideline.server.resume.Recurrence;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
+import dev.tideline.server.session.LoadIdStage;
+import dev.tideline.server.session.Request;
 import dev.tideline.server.session.RowEncoding;
 import dev.tideline.server.session.Rows;
+import dev.tideline.server.session.Signature;
 import dev.tideline.server.wire.RowPages;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
 import dev.tideline.transport.ShortTurns;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +65,8 @@ final class HandoverWarmUp implements Client {
     private static final Batch RESULT = Batch.ofRows(
             List.of(Type.BIGINT),
             LongStream.range(0, ROWS).mapToObj(k -> List.of(1L << k)).toList());
+    private static final String COPY_TEXT = "COPY t FROM STDIN (FORMAT csv)";
+    private static final Request COPY = new Request(COPY_TEXT, Statements.parse(COPY_TEXT), List.of());
     private static final TellPace FIT = new TellPace(0, false, true);
     private static final RowEncoding TEXT = new RowEncoding(List.of(), "UTC");
 
@@ -144,9 +160,19 @@ final class HandoverWarmUp implements Client {
             try (Rows relayed = new MovableRead(node, runs, read, basis, caller).open(LeavingRun::new)) {
                 relayed.deliver(Long.MAX_VALUE, _ -> {});
             }
+            passWrite(caller);
             List.of(new AllowBytes(i, i), new StopRun(i), new RunNews(i, i, new RunLost()))
                     .forEach(HandoverWarmUp::asReceived);
             ShortTurns.scheduleAll();
+        }
+    }
+
+    private void passWrite(Caller caller) {
+        try {
+            new PassedStatement(node, runs, caller).describe(COPY);
+            new PassedStatement(node, runs, caller).write(COPY, () -> true, Instant.EPOCH, _ -> "");
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
         }
     }
 
@@ -161,6 +187,15 @@ final class HandoverWarmUp implements Client {
             for (int number = 0; number < events.size(); number++) {
                 tell(coordinator, start.run(), number, events.get(number));
             }
+        } else if (received instanceof StartSession start) {
+            RunEvent first = start.onlyDescribes()
+                    ? new RunDescribed(new Signature(List.of(Type.BIGINT), Optional.of(COLUMNS)))
+                    : new RunWantsData(1, false);
+            tell(coordinator, start.run(), 0, first);
+        } else if (received instanceof CopyData data) {
+            tell(coordinator, data.run(), 1, new RunPrepared());
+        } else if (received instanceof AllowCommit(long run)) {
+            tell(coordinator, run, 2, new RunWritten("", LoadIdStage.UNTRIED));
         }
         return true;
     }
@@ -186,7 +221,7 @@ final class HandoverWarmUp implements Client {
 
     @Override
     public InputStream copyIn(int columns, boolean binary, Interruption interruption) {
-        throw new IllegalStateException("A rehearsal has no socket");
+        return new ByteArrayInputStream(new byte[ROWS]);
     }
 
     @Override

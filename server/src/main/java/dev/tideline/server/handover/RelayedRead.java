@@ -113,7 +113,7 @@ final class RelayedRead implements AutoCloseable {
                     case RunFailed failed -> throw failed.error();
                     case RunLost _ -> move(rows);
                     case RunDeclined _ -> moveByChoice(rows);
-                    case RunOpened _, RunNotice _, RunProgress _, RunBounds _ -> {}
+                    default -> {}
                 }
             }
             if (batch.size() > 0) {
@@ -253,7 +253,7 @@ final class RelayedRead implements AutoCloseable {
                     countLoss();
                     return event;
                 }
-                case RunOpened _, RunRows _, RunFinal _, RunFailed _, RunDeclined _ -> {
+                default -> {
                     return event;
                 }
             }

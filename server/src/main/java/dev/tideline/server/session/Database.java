@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The cluster, as a session sees it. Thread-safe. */
 public interface Database {
@@ -110,6 +111,12 @@ public interface Database {
             untoldCommit.markSaved();
         }
 
+        /** For a transaction that a {@link StandIn} has saved. */
+        public void noteWrittenElsewhere(LoadIdStage stage) {
+            untoldCommit.markSaved();
+            settings.loadId().adopt(stage);
+        }
+
         /** Call also for a commit that another session has made for this one. */
         public void noteOutcome(Outcome outcome) {
             if (outcome instanceof Outcome.Saved saved) {
@@ -133,6 +140,11 @@ public interface Database {
     Backends backends();
 
     NodeLocks locks();
+
+    /** For one statement. Empty while this node is well. */
+    default Optional<StandIn> standIn(Caller caller) {
+        return Optional.empty();
+    }
 
     /**
      * How a node stands among the others.

@@ -7,16 +7,8 @@ import java.util.Optional;
 
 /** One SET of tideline.load_id. It is good for one try, which is a transaction that wrote to a lasting table or failed. */
 final class LoadId {
-    private enum Stage {
-        UNTRIED,
-        /** Its try took the id, and the connection goes on without one. */
-        TAKEN,
-        /** What follows may be the rest of a script that is saved, a retry, or a borrower's work, so nothing may change. */
-        BLOCKED
-    }
-
     private final String text;
-    private Stage stage = Stage.UNTRIED;
+    private LoadIdStage stage = LoadIdStage.UNTRIED;
 
     /** @param text empty for no id */
     LoadId(String text) {
@@ -24,15 +16,26 @@ final class LoadId {
     }
 
     String text() {
-        return stage == Stage.TAKEN ? "" : text;
+        return stage == LoadIdStage.TAKEN ? "" : text;
     }
 
     Optional<String> taken() {
-        return Optional.of(text).filter(_ -> stage == Stage.TAKEN);
+        return Optional.of(text).filter(_ -> stage == LoadIdStage.TAKEN);
     }
 
     void markTaken() {
-        stage = Stage.TAKEN;
+        stage = LoadIdStage.TAKEN;
+    }
+
+    LoadIdStage stage() {
+        return stage;
+    }
+
+    /** Takes what has become of it in another node's session. */
+    void adopt(LoadIdStage later) {
+        if (isSet()) {
+            stage = later;
+        }
     }
 
     boolean isSet() {
@@ -40,7 +43,7 @@ final class LoadId {
     }
 
     void requireUnblocked() {
-        if (stage == Stage.BLOCKED) {
+        if (stage == LoadIdStage.BLOCKED) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
                     ("The load id \"%s\" has had its one try on this connection, so nothing was changed."
@@ -60,20 +63,20 @@ final class LoadId {
     /** A refusal does not end the try, since a lone statement runs again after a conflict. */
     void hear(Outcome outcome) {
         if (outcome instanceof Outcome.Saved saved) {
-            stage = saved.repeat() ? Stage.BLOCKED : Stage.TAKEN;
+            stage = saved.repeat() ? LoadIdStage.BLOCKED : LoadIdStage.TAKEN;
         }
     }
 
     void endTry() {
         if (isSet()) {
-            stage = Stage.BLOCKED;
+            stage = LoadIdStage.BLOCKED;
         }
     }
 
     /** After 40003, a client may send its whole script again with no SET, and so the part that took the id. */
     void noteDoubt() {
-        if (stage == Stage.TAKEN) {
-            stage = Stage.BLOCKED;
+        if (stage == LoadIdStage.TAKEN) {
+            stage = LoadIdStage.BLOCKED;
         }
     }
 }

@@ -110,6 +110,15 @@ final class LoadIdSetting {
         ofSession.markTaken();
     }
 
+    LoadIdStage stage() {
+        return ofTransaction().stage();
+    }
+
+    /** Takes what has become of the transaction's id on another node. */
+    void adopt(LoadIdStage stage) {
+        ofTransaction().adopt(stage);
+    }
+
     /** The client is being told 40003. */
     void noteDoubt() {
         ofSession.noteDoubt();

@@ -55,6 +55,18 @@ public final class Session implements AutoCloseable {
         caller.settings().locks().attach(database.locks(), account.id());
     }
 
+    /** Begins its only transaction, with the settings that another node's session has {@linkplain Settings#carried carried}. */
+    public void standInFor(int connection, List<String> carried, String loadId) {
+        settings().identify(connection);
+        settings().adopt(carried);
+        settings().loadId().set(loadId, false);
+        block();
+    }
+
+    public LoadIdStage loadIdStage() {
+        return settings().loadId().stage();
+    }
+
     public Settings settings() {
         return caller.settings();
     }
@@ -135,6 +147,15 @@ public final class Session implements AutoCloseable {
 
     public Stream<Rows> cursorsRows() {
         return cursors.values().stream().map(Cursor::rows);
+    }
+
+    /** As {@link #describe}, for a statement that is all of its text, so that another node could parse it again. */
+    public Signature describeWhole(Request request) {
+        beginStatement(request.statement());
+        boolean needsCatalog =
+                request.statement() instanceof Statement.Query || request.statement() instanceof Statement.MayReturn;
+        return (needsCatalog ? block.describeElsewhere(request) : Optional.<Signature>empty())
+                .orElseGet(() -> describe(request));
     }
 
     public Signature describe(Request request) {
@@ -375,7 +396,7 @@ public final class Session implements AutoCloseable {
     private TransactionBlock block() {
         if (block == null) {
             startClock();
-            block = new TransactionBlock(database.begin(interruption().statementStart()), caller);
+            block = new TransactionBlock(database, interruption().statementStart(), caller);
             SessionActivity before = activity;
             activity = before.inTransaction(interruption().statementStart());
         }

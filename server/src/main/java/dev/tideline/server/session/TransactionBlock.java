@@ -8,8 +8,10 @@ import dev.tideline.server.session.Database.Caller;
 import dev.tideline.sql.OperatorTask;
 import dev.tideline.sql.Statement;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -32,6 +34,8 @@ final class TransactionBlock {
             Runnable undo,
             long bytesSoFar) {}
 
+    private final Database database;
+    private final Instant now;
     private final Transaction transaction;
     private final Caller caller;
     private final Settings settings;
@@ -45,8 +49,10 @@ final class TransactionBlock {
     private boolean hasWritten;
     private boolean hasFailed;
 
-    TransactionBlock(Transaction transaction, Caller caller) {
-        this.transaction = transaction;
+    TransactionBlock(Database database, Instant now, Caller caller) {
+        this.database = database;
+        this.now = now;
+        this.transaction = database.begin(now);
         this.caller = caller;
         this.settings = caller.settings();
         settings.beginTransaction();
@@ -82,6 +88,20 @@ final class TransactionBlock {
     Signature describe(Request request) {
         hasQueried = true;
         return transaction.describe(request, caller);
+    }
+
+    /** Empty if this node must say. */
+    Optional<Signature> describeElsewhere(Request request) {
+        Optional<Signature> signature = standIn().flatMap(other -> other.describe(request));
+        hasQueried |= signature.isPresent();
+        return signature;
+    }
+
+    /** Only this node knows what the transaction has changed, and its snapshot. */
+    private Optional<StandIn> standIn() {
+        return transaction.hasUnsavedChanges() || settings.repeatableRead()
+                ? Optional.empty()
+                : database.standIn(caller);
     }
 
     Rows read(Request request) {
@@ -120,7 +140,10 @@ final class TransactionBlock {
         hasWritten = true;
         BooleanSupplier alone = () -> mayBeAlone && isLast.getAsBoolean();
         loadId.beforeChange(ChangeKind.of(request.statement()), alone);
-        String tag = transaction.write(request, alone, caller);
+        Optional<StandIn> other = mayBeAlone ? standIn() : Optional.empty();
+        String tag = other.isPresent()
+                ? other.get().write(request, alone, now, own -> transaction.write(own, alone, caller))
+                : transaction.write(request, alone, caller);
         // An implicit block's commit comes next, and checks them anyway.
         transaction.checkRows(() -> explicit && isLast.getAsBoolean());
         return tag;

@@ -100,7 +100,7 @@ final class Prepared {
     }
 
     Description describe(Session session) {
-        Signature shape = session.describe(with(declaredTypes.stream()
+        Signature shape = session.describeWhole(with(declaredTypes.stream()
                 .map(type -> ParameterDecoder.decode(type, false, null, Zone.UTC))
                 .toList()));
         shape.columns().ifPresent(this::checkResult);

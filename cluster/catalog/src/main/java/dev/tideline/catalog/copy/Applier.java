@@ -25,7 +25,7 @@ final class Applier implements AutoCloseable {
                 0,
                 TimeUnit.SECONDS,
                 new ArrayBlockingQueue<>(MOST_WAITING),
-                ShortTurns.threads(Thread.ofPlatform().name(name).daemon()));
+                ShortTurns.secondaryThreads(Thread.ofPlatform().name(name).daemon()));
     }
 
     /** Never blocks. False if there is nothing new or no room, and then {@code afterwards} is not run. */

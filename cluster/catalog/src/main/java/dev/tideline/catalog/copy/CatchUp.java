@@ -70,7 +70,7 @@ public final class CatchUp implements AutoCloseable {
     private final ExecutorService encoder = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("catalog-image").daemon().factory());
     private final Applier applier;
-    private final Thread puller = ShortTurns.threads(
+    private final Thread puller = ShortTurns.secondaryThreads(
                     Thread.ofPlatform().name("catalog-catch-up").daemon())
             .newThread(this::run);
 

@@ -28,10 +28,13 @@ import java.util.function.IntPredicate;
 public final class QuorumReads implements AutoCloseable {
     private static final Channel CHANNEL = Channel.urgent(10);
     private static final long FIRST_RETRY_MILLIS = 10;
-    private static final long SPARING_MILLIS = 3 * FIRST_RETRY_MILLIS;
     private static final long USUAL_RETRY_MILLIS = 100;
     private static final long SLOWEST_RETRY_MILLIS = 1000;
     private static final int RETRY_PER_LAG = 4;
+
+    /** A slow voter is seldom of use, and on a busy cluster it would be asked by every read that is a little late. */
+    private static final long SPARING_MILLIS = 250;
+
     private static final long BACKLOG_BYTES = 1 << 20;
 
     private sealed interface Message {}
@@ -73,7 +76,7 @@ public final class QuorumReads implements AutoCloseable {
         vouches = true;
     }
 
-    /** Slow voters are asked only if the others have not settled a read by its second retry. */
+    /** Slow voters are asked only if the others have not settled a read in a quarter of a second. */
     public void spare(IntPredicate slowVoters) {
         isSlow = slowVoters;
     }

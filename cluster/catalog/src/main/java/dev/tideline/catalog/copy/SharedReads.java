@@ -8,6 +8,8 @@ import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +20,7 @@ import java.util.function.Supplier;
 /**
  * Reads for far nodes that are in no hurry, so that a thousand which start or load together do not all call the voters.
  * A node asks its parent, and one {@linkplain QuorumReads quorum read} answers all who asked before it began. The answer
- * is just a version, which was fresh and held by three voters.
+ * is just a version, which was fresh and held by three voters. A question that is late is also put to a stand-in.
  */
 public final class SharedReads {
     private static final Channel CHANNEL = Channel.urgent(16);
@@ -26,12 +28,17 @@ public final class SharedReads {
     private static final long POLL_MILLIS = 25;
     private static final long RETRY_MILLIS = 250;
 
+    private static final long HEDGE_MILLIS = 250;
+
+    private record Heard(int node, Fresh answer) {}
+
     private record Fresh(long catalog, long era, long version) {}
 
     private static final Codec<Long> VERSIONS = Codec.of(Long.class);
     private static final Codec<Fresh> ANSWERS = Codec.of(Fresh.class);
 
     private final int self;
+    private final Transport transport;
     private final LocalCatalog copy;
     private final CatchUp catchUp;
     private final QuorumReads reads;
@@ -52,6 +59,7 @@ public final class SharedReads {
             Supplier<Tree> tree,
             IntPredicate isWell) {
         this.self = transport.self();
+        this.transport = transport;
         this.copy = copy;
         this.catchUp = catchUp;
         this.reads = reads;
@@ -59,9 +67,9 @@ public final class SharedReads {
         this.isWell = isWell;
         this.calls = new Calls(transport, CHANNEL, (from, bytes) -> {
             catchUp.heard(from, VERSIONS.decode(bytes));
-            return nextRead(transport).thenApply(ANSWERS::encode);
+            return nextRead().thenApply(ANSWERS::encode);
         });
-        catchUp.offerToEmptyCopiesOnlyAfter(() -> nextRead(transport));
+        catchUp.offerToEmptyCopiesOnlyAfter(() -> nextRead());
     }
 
     /** What {@link QuorumReads#read} would give. Blocks. Null on a near node, and if the tree gave no answer in time. */
@@ -69,13 +77,13 @@ public final class SharedReads {
         long deadline = System.nanoTime() + patience.toNanos();
         History fresh = null;
         for (int failures = 0; tree.get().isFar(self) && deadline - System.nanoTime() > 0; ) {
-            int uplink = tree.get().uplink(self, failures, isWell);
             try {
-                Fresh answer = await(ask(uplink));
+                Heard heard = await(askUplinks(tree.get(), failures));
+                Fresh answer = heard.answer();
                 long held = answer.version();
                 while (fresh == null && deadline - System.nanoTime() > 0) {
                     Cancellation.checkBeforeWaiting();
-                    catchUp.heard(uplink, held);
+                    catchUp.heard(heard.node(), held);
                     fresh = copy.await(held, POLL_MILLIS) ? copy.history() : null;
                 }
                 // A copy that is ahead may not be shown until the voters are known to hold as much.
@@ -94,7 +102,7 @@ public final class SharedReads {
         return null;
     }
 
-    private static Fresh await(CompletableFuture<Fresh> answer) throws ExecutionException, InterruptedException {
+    private static Heard await(CompletableFuture<Heard> answer) throws ExecutionException, InterruptedException {
         while (true) {
             Cancellation.checkBeforeWaiting();
             try {
@@ -105,7 +113,27 @@ public final class SharedReads {
         }
     }
 
-    private CompletableFuture<Fresh> ask(int node) {
+    /** It fails when the first that it asked does. */
+    private CompletableFuture<Heard> askUplinks(Tree now, int attempt) {
+        int first = now.uplink(self, attempt, isWell);
+        CompletableFuture<Heard> result = ask(first);
+        hedge(now, new HashSet<>(Set.of(first)), result);
+        return result;
+    }
+
+    private void hedge(Tree now, Set<Integer> asked, CompletableFuture<Heard> result) {
+        Runnable askAnother = () -> {
+            int other = now.uplink(self, 0, isWell.and(node -> !asked.contains(node)));
+            if (!result.isDone() && asked.add(other)) {
+                var _ = ask(other).thenAccept(result::complete);
+                hedge(now, asked, result);
+            }
+        };
+        CompletableFuture.delayedExecutor(HEDGE_MILLIS, TimeUnit.MILLISECONDS, transport::execute)
+                .execute(askAnother);
+    }
+
+    private CompletableFuture<Heard> ask(int node) {
         // A call that the transport's closing cuts short is never completed by it.
         return calls.call(node, VERSIONS.encode(copy.version()), TIMEOUT)
                 .thenApply(bytes -> {
@@ -113,12 +141,12 @@ public final class SharedReads {
                     if (copy.isStray(node, answer.catalog())) {
                         throw new IllegalStateException("node " + node + " has another catalog");
                     }
-                    return answer;
+                    return new Heard(node, answer);
                 })
                 .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private CompletableFuture<Fresh> nextRead(Transport transport) {
+    private CompletableFuture<Fresh> nextRead() {
         if (next == null) {
             next = current.handleAsync((_, _) -> begin(), transport::execute).thenCompose(read -> read);
         }
@@ -129,10 +157,9 @@ public final class SharedReads {
         next = null;
         Tree now = tree.get();
         if (now.isFar(self)) {
-            int uplink = now.uplink(self, 0, isWell);
-            current = ask(uplink).thenApply(answer -> {
-                catchUp.heard(uplink, answer.version());
-                return answer;
+            current = askUplinks(now, 0).thenApply(heard -> {
+                catchUp.heard(heard.node(), heard.answer().version());
+                return heard.answer();
             });
         } else {
             current = reads.read()

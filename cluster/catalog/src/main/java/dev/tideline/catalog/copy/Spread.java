@@ -6,8 +6,9 @@ import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
@@ -15,7 +16,7 @@ import java.util.function.IntPredicate;
 /**
  * Passes new entries down the {@link Tree}, a burst of them as one message. Routine ones wait for a second, unless a node below
  * {@linkplain #followClosely follows closely}: waking a node costs it far more than an entry does. No promise rests on this,
- * since a read brings what its node lacks. A node whose parent is slow or dead hears by gossip that it is behind, and
+ * since a read brings what its node lacks. A slow node passes nothing on. A node whose parent is slow or dead follows a stand-in, or hears by gossip that it is behind, and
  * {@link CatchUp} fetches the rest. See journal/decisions/catalog/bystanders-hear-once-a-second.md.
  */
 public final class Spread implements AutoCloseable {
@@ -58,7 +59,7 @@ public final class Spread implements AutoCloseable {
 
     private final AtomicBoolean isAlarmSet = new AtomicBoolean();
 
-    /** Until when each child follows closely. For the network thread, as is the next. */
+    /** Until when each node follows closely. For the network thread, as is the next. */
     private final Map<Integer, Long> followers = new HashMap<>();
 
     private long pushedToFollowers;
@@ -71,6 +72,7 @@ public final class Spread implements AutoCloseable {
 
     private volatile long askedToFollowNanos;
     private volatile long heardFromParentNanos;
+    private volatile IntPredicate isWell = _ -> true;
 
     public Spread(Transport transport, LocalCatalog copy, CatchUp catchUp, IntPredicate isUp) {
         this(transport, copy, catchUp, isUp, Pace.USUAL);
@@ -94,12 +96,19 @@ public final class Spread implements AutoCloseable {
         catchUp.leaveGossipTo(this::isAboutToBring);
     }
 
+    public void passOverAllBut(IntPredicate wellNodes) {
+        isWell = wellNodes;
+    }
+
     /** Has routine entries, too, sent here at once, for the next two seconds or more. It never blocks, and is free to repeat. */
     public void followClosely() {
         long now = System.nanoTime();
         if (now - askedToFollowNanos >= routineNanos) {
             askedToFollowNanos = now;
-            tree().parent(transport.self()).ifPresent(parent -> send(parent, encode(new Follow())));
+            Tree tree = tree();
+            if (tree.parent(transport.self()).isPresent()) {
+                send(tree.uplink(transport.self(), 0, isWell), encode(new Follow()));
+            }
         }
     }
 
@@ -113,10 +122,14 @@ public final class Spread implements AutoCloseable {
 
     private void pushIfDue() {
         // Most nodes are leaves, and waking their network threads would cost as much as the entry.
-        if (copy.version() <= pushedToAll || tree().children(transport.self()).isEmpty()) {
+        int self = transport.self();
+        boolean isFollowed = followedUntilNanos - System.nanoTime() > 0;
+        if (copy.version() <= pushedToAll
+                || (!isFollowed && tree().children(self).isEmpty())
+                || (isUp.test(self) && !isWell.test(self))) {
             return;
         }
-        if (isDueForAll() || followedUntilNanos - System.nanoTime() > 0) {
+        if (isDueForAll() || isFollowed) {
             if (isPushing.compareAndSet(false, true)) {
                 transport.execute(this::push);
             }
@@ -143,14 +156,14 @@ public final class Spread implements AutoCloseable {
     private void push() {
         long now = System.nanoTime();
         followers.values().removeIf(until -> until - now <= 0);
-        List<Integer> children = tree().children(transport.self());
         if (isDueForAll()) {
-            pushedToAll = push(children, pushedToAll, true);
+            Set<Integer> all = new HashSet<>(tree().children(transport.self()));
+            all.addAll(followers.keySet());
+            pushedToAll = push(all, pushedToAll, true);
             pushedToAllNanos = now;
             pushedToFollowers = pushedToAll;
         } else if (copy.version() > pushedToFollowers) {
-            pushedToFollowers =
-                    push(children.stream().filter(followers::containsKey).toList(), pushedToFollowers, false);
+            pushedToFollowers = push(followers.keySet(), pushedToFollowers, false);
         }
         after(shortestRestNanos, () -> {
             isPushing.set(false);
@@ -159,7 +172,7 @@ public final class Spread implements AutoCloseable {
     }
 
     /** Returns the version that they have been told of. */
-    private long push(List<Integer> children, long pushed, boolean isForAll) {
+    private long push(Set<Integer> children, long pushed, boolean isForAll) {
         long version = copy.version();
         Deltas deltas = copy.after(pushed, PUSH_BYTES);
         byte[] message = encode(new Push(version, deltas, isForAll));

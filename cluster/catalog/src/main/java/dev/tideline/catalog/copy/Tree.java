@@ -88,18 +88,32 @@ public record Tree(List<Integer> voters, int size) {
         return below.isEmpty() ? alone : patience(below.getFirst(), alone).multipliedBy(2);
     }
 
-    /** Whom a far node asks: its parent or, if that is down or sick or earlier attempts failed, one of two stand-ins. */
+    /**
+     * Whom a node that does not vote asks: its parent or, if that is down or sick or earlier attempts failed, one of two
+     * stand-ins. All that goes up the tree chooses its way here.
+     *
+     * @param isWell as {@link dev.tideline.catalog.Catalog#isWell}
+     */
     public int uplink(int node, int attempt, IntPredicate isWell) {
+        List<Integer> all = parentAndStandIns(node);
+        List<Integer> well = all.stream().filter(isWell::test).toList();
+        List<Integer> usable = well.isEmpty() ? all : well;
+        return usable.get(attempt % usable.size());
+    }
+
+    private List<Integer> parentAndStandIns(int node) {
+        if (!isFar(node)) {
+            return IntStream.range(0, UPLINKS)
+                    .mapToObj(turn -> voters.get((rank(node) + turn) % voters.size()))
+                    .toList();
+        }
         Level level = Level.of(rank(node));
         int width = level.width() / FAN_OUT;
         int place = rank(node) - level.start();
         // Siblings have different stand-ins, so that no node inherits a whole family.
-        List<Integer> all = IntStream.range(0, UPLINKS)
+        return IntStream.range(0, UPLINKS)
                 .mapToObj(turn -> nodeAt(level.start() - width + (place + turn * (1 + place / width)) % width))
                 .toList();
-        List<Integer> well = all.stream().filter(isWell::test).toList();
-        List<Integer> usable = well.isEmpty() ? all : well;
-        return usable.get(attempt % usable.size());
     }
 
     private List<Integer> nodes(IntStream ranks) {

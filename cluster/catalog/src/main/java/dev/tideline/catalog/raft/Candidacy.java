@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An answer binds nobody, so voters that poll at once cannot spoil each other's turns. Waits are counted in answers, so
  * they stretch just as far as the voters are slow now, and a silent voter holds nothing up. A leader that commits none of
- * what this voter has taken counts as silent, however much it sends. It has no clock, thread or network, and so replays from
+ * what this voter has taken counts as silent, however much it sends, and so does one that is found unfit. It has no clock, thread or network, and so replays from
  * a seed. Thread-safe.
  */
 final class Candidacy {
@@ -51,6 +51,7 @@ final class Candidacy {
     private final int self;
     private final long silenceNanos;
     private final IntPredicate refusesConnections;
+    private final IntPredicate isUnfit;
     private final Map<Integer, Answer> answers = new HashMap<>();
 
     /** How many times running each voter has backed this one. */
@@ -70,7 +71,8 @@ final class Candidacy {
     private long quietNanos;
     private long poll;
 
-    Candidacy(int self, Duration silence, IntPredicate refusesConnections) {
+    Candidacy(int self, Duration silence, IntPredicate refusesConnections, IntPredicate isUnfit) {
+        this.isUnfit = isUnfit;
         this.self = self;
         this.silenceNanos = silence.toNanos();
         this.refusesConnections = refusesConnections;
@@ -92,7 +94,7 @@ final class Candidacy {
 
     /** A leader is not silent while this voter is still busy with its last request. */
     synchronized void beginRequest(Lead lead) {
-        isBusyInVain = lead.equals(awaited);
+        isBusyInVain = lead.equals(awaited) || (lead.leader() == leader && isUnfit.test(leader));
         if (!isBusyInVain) {
             leader = lead.leader();
             electionsSinceLeader = 0;
@@ -208,7 +210,9 @@ final class Candidacy {
         if (electionsSinceLeader > 0) {
             return quietNanos >= FIRST_ELECTION_NANOS << Math.min(electionsSinceLeader - 1, MOST_DOUBLINGS);
         }
-        return leader < 0 || quietNanos >= silenceNanos || (leader != self && refusesConnections.test(leader));
+        return leader < 0
+                || quietNanos >= silenceNanos
+                || (leader != self && (refusesConnections.test(leader) || isUnfit.test(leader)));
     }
 
     private void restart() {

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** Gets an entry into the log from any node: straight to the leader or, if that is silent, by way of other voters, which it remembers as a {@link Detour}. A far node sends it up the {@link Tree} first. */
@@ -49,6 +50,11 @@ public final class Proposals {
 
     private static final int POLLS_BEFORE_HEDGING_IN_TREE = 80;
     private static final int POLLS_BEFORE_FAR_RETRY = 10;
+
+    /** Several times what an entry takes to come down the tree. */
+    private static final int POLLS_BEFORE_FAR_FETCH = 8;
+
+    private static final int POLLS_BEFORE_FAR_FETCH_FROM_LEADER = 40;
 
     /** For a proposal's version: the proposer gets new entries from its parent, so the receipt need bring none. */
     private static final long WANTS_NO_DELTAS = Long.MAX_VALUE - 1;
@@ -162,11 +168,12 @@ public final class Proposals {
             // anyone.
             boolean inTree = now.isFar(self) && poll - treeAnsweredAt < polls;
             if (waitingOn.isEmpty() || poll >= hedgeAt) {
-                hedgeAt = poll + (inTree ? POLLS_BEFORE_HEDGING_IN_TREE : POLLS_BEFORE_HEDGING);
+                hedgeAt = poll + (inTree && attempts > 0 ? POLLS_BEFORE_HEDGING_IN_TREE : POLLS_BEFORE_HEDGING);
                 List<Integer> nodes = knownWay;
                 knownWay = List.of();
                 if (nodes.isEmpty()) {
-                    nodes = List.of(inTree ? now.uplink(self, attempts, liveness::isWell) : voterFor(attempts, leader));
+                    IntPredicate isFree = node -> liveness.isWell(node) && !waitingOn.contains(node);
+                    nodes = List.of(inTree ? now.uplink(self, attempts, isFree) : voterFor(attempts, leader));
                     attempts++;
                 }
                 for (int node : nodes) {
@@ -183,7 +190,7 @@ public final class Proposals {
             if (ended.poll(POLL_MILLIS, TimeUnit.MILLISECONDS) instanceof Attempt(int node, Receipt receipt)) {
                 if (receipt != null && receipt.version() > 0) {
                     detour.worked(receipt.leader(), node);
-                    return catchUpWith(receipt, far, patience) ? Fate.APPLIED : Fate.UNKNOWN;
+                    return catchUpWith(node, receipt, far, patience) ? Fate.APPLIED : Fate.UNKNOWN;
                 }
                 waitingOn.remove(node);
                 inDoubt -= receipt == null ? 0 : 1;
@@ -205,19 +212,22 @@ public final class Proposals {
             if (attempt % 2 == (health.isCut(self, leader) ? 1 : 0) || voters.isEmpty()) {
                 return leader;
             }
-            voters.sort(Comparator.comparing(
-                    node -> node == self || health.isCut(self, node) || health.isCut(node, leader)));
+            voters.sort(
+                    Comparator.comparing(node -> node == self || health.isCut(node, leader) || !liveness.isWell(node)));
         }
         return voters.get(attempt / 2 % voters.size());
     }
 
-    private boolean catchUpWith(Receipt receipt, boolean far, Duration patience) throws InterruptedException {
+    private boolean catchUpWith(int way, Receipt receipt, boolean far, Duration patience) throws InterruptedException {
         boolean broughtAll = receipt.deltas().through() >= receipt.version();
         for (long poll = 0;
                 poll < patience.toMillis() / POLL_MILLIS && !liveness.waitsInVain(poll * POLL_MILLIS);
                 poll++) {
-            if (far ? poll * POLL_MILLIS > CALL_TIMEOUT.toMillis() : poll > 0 || !broughtAll) {
+            if (far ? poll >= POLLS_BEFORE_FAR_FETCH_FROM_LEADER : poll > 0 || !broughtAll) {
                 catchUp.heard(receipt.leader(), receipt.version());
+            } else if (far && poll > 0 && poll % POLLS_BEFORE_FAR_FETCH == 0) {
+                // The node that it follows may be another, and slow.
+                catchUp.heard(way, receipt.version());
             }
             if (copy.await(receipt.version(), POLL_MILLIS)) {
                 return true;

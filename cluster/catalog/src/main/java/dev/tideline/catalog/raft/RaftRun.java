@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
@@ -75,6 +76,9 @@ final class RaftRun implements AutoCloseable {
     /** Set before this voter takes any entry from a leader, or sends one as the leader. */
     volatile boolean hasHadLeader;
 
+    /** The word of {@link SlowLeaders}. It does not block. */
+    volatile IntPredicate isUnfitToLead = _ -> false;
+
     private final int self;
     private final Object turn = new Object();
     private final RaftDisk disk;
@@ -95,7 +99,11 @@ final class RaftRun implements AutoCloseable {
         this.liveness = liveness;
         this.rpc = new TransportRpc(transport, calls, this);
         this.pace = new MajorityPace(this, self);
-        this.candidacy = new Candidacy(self, silence, node -> transport.wasRefusedBy(node, Voter.CHANNEL));
+        this.candidacy = new Candidacy(
+                self,
+                silence,
+                node -> transport.wasRefusedBy(node, Voter.CHANNEL),
+                leader -> isUnfitToLead.test(leader));
         this.leaderWatch =
                 new LeaderWatch(this, self, candidacy, () -> liveness.health().isImpaired(self) || isLeaving());
         this.machine = new CatalogMachine(

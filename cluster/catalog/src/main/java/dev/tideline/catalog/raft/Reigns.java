@@ -18,13 +18,20 @@ final class Reigns {
     private final Deque<Long> changes = new ArrayDeque<>();
 
     private int lastLeader = -1;
+    private long beganNanos;
 
     void note(int leader, IntPredicate isUp, long nowNanos) {
         if (leader != lastLeader && isUp.test(lastLeader)) {
             changes.add(nowNanos);
         }
+        beganNanos = leader == lastLeader ? beganNanos : nowNanos;
         lastLeader = leader;
         changes.removeIf(nanos -> nowNanos - nanos > MEMORY.toNanos());
+    }
+
+    /** From then on, the last leader that was noted may lose the lead for a brief trouble. */
+    long protectedUntilNanos() {
+        return beganNanos + shortest().toNanos();
     }
 
     Duration shortest() {

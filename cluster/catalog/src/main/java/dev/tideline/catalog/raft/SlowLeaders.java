@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Moves leadership off a slow node, which every write would wait for. A leader that {@link ClusterHealth} finds impaired
  * yields by itself, and {@link Reigns} protect it only until that has lasted. Lesser slowness shows only to followers, who time their pings and complain, and a leader yields to two
- * complaints.
+ * complaints. A slow leader may take seconds to yield, so voters that are well also elect past it, by the same signs.
  */
 public final class SlowLeaders {
     private static final Logger LOG = LoggerFactory.getLogger(SlowLeaders.class);
@@ -33,12 +33,18 @@ public final class SlowLeaders {
     /** A majority that takes longer to answer is overloaded, and its leader is only the busiest of them. */
     private static final long OVERLOADED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A leader that has been complained of for so long has had its chance to hand over. */
+    private static final long TIME_TO_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final int self;
     private final Voter voter;
     private final Liveness liveness;
     private final Map<Integer, Deque<Long>> roundTrips = new HashMap<>();
     private final Reigns reigns = new Reigns();
     private long settledNanos = System.nanoTime();
+
+    /** When this voter last had no complaint of a leader. */
+    private long contentNanos = settledNanos;
 
     public SlowLeaders(int self, Voter voter, Liveness liveness) {
         this.self = self;
@@ -51,21 +57,36 @@ public final class SlowLeaders {
         if (!(voter.run() instanceof RaftRun run) || !run.fence.hasCaughtUp()) {
             return;
         }
-        reigns.note(liveness.lastLeader(), liveness::isUp, System.nanoTime());
+        int leader = liveness.lastLeader();
+        reigns.note(leader, liveness::isUp, System.nanoTime());
         if (run.leads()) {
+            run.isUnfitToLead = _ -> false;
             yieldIfAsked(run);
             return;
         }
         // Under a burst of writes every leader looks slow, and the lead must not go round and round.
         settledNanos = System.nanoTime();
-        int leader = liveness.lastLeader();
+        if (!complainsOf(run, leader)) {
+            contentNanos = settledNanos;
+        }
+        boolean hasNotYielded = settledNanos - contentNanos > TIME_TO_YIELD_NANOS;
+        long protectedUntilNanos = reigns.protectedUntilNanos();
+        run.isUnfitToLead = node -> {
+            ClusterHealth health = liveness.health();
+            boolean isProtected = node != leader || protectedUntilNanos - System.nanoTime() > 0;
+            return !health.isImpaired(self)
+                    && (health.staysImpaired(node) || (!isProtected && (hasNotYielded || health.isImpaired(node))));
+        };
+    }
+
+    private boolean complainsOf(RaftRun run, int leader) {
         List<Integer> others = run.groups().getFirst().keySet().stream()
                 .filter(node -> node != self && node != leader && liveness.isUp(node))
                 .toList();
         if (leader != self && liveness.isUp(leader) && !others.isEmpty()) {
             time(leader);
             if (median(leader) <= SLOW_NANOS) {
-                return;
+                return false;
             }
             others.forEach(this::time);
             long usual = others.stream()
@@ -76,8 +97,10 @@ public final class SlowLeaders {
             long pace = run.pace.nanos();
             if (usual > 0 && median(leader) > tooSlow(pace > OVERLOADED_NANOS ? Math.max(pace, usual) : usual)) {
                 run.rpc.send(leader, new RaftMessage.Complain(), TIMEOUT);
+                return true;
             }
         }
+        return false;
     }
 
     static long tooSlow(long usualNanos) {

@@ -115,6 +115,30 @@ class CandidacyTest {
         });
     }
 
+    @Test
+    void threeThatFindTheLeaderUnfitElectOneOfThemselvesThoughItGoesOnSending() {
+        forEachSeed((voters, random) -> {
+            voters.stepMillis = 2;
+            voters.runFor(Duration.ofMillis(2000 + random.nextInt(1000)));
+            int alsoSlow = random.nextInt(1, 5);
+            voters.setLog(alsoSlow, 0);
+            voters.findsLeaderUnfit = voter -> voter != 0 && voter != alsoSlow;
+            assertThat(voters.runFor(A_WHILE)).isPositive().isLessThan(Duration.ofMillis(300));
+            assertThat(voters.winner).isPositive().isNotEqualTo(alsoSlow);
+            assertThat(voters.elections).isOne();
+        });
+    }
+
+    @Test
+    void twoThatFindItUnfitUnseatNobody() {
+        forEachSeed((voters, random) -> {
+            voters.stepMillis = random.nextInt(100);
+            voters.findsLeaderUnfit = voter -> voter > 2;
+            voters.runFor(A_WHILE);
+            assertThat(voters.elections).isZero();
+        });
+    }
+
     /** The logs differ in length. */
     private static void forEachSeed(BiConsumer<SimulatedVoters, SplittableRandom> test) {
         for (int seed = 0; seed < SEEDS; seed++) {

@@ -12,6 +12,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Five {@link Candidacy}s on a simulated clock and network, with as much of Raft as an election needs. Voter 0 leads at first. */
@@ -39,7 +40,11 @@ final class SimulatedVoters {
 
         Node(int number) {
             this.number = number;
-            this.candidacy = new Candidacy(number, VoterSettings.leaderSilence(5), _ -> false);
+            this.candidacy = new Candidacy(
+                    number,
+                    VoterSettings.leaderSilence(5),
+                    _ -> false,
+                    leader -> leader == 0 && findsLeaderUnfit.test(number));
             take(new Candidacy.Lead(0, 1, 0), 0);
         }
 
@@ -182,6 +187,10 @@ final class SimulatedVoters {
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::millis).thenComparingLong(Event::order));
+
+    /** The voters that find voter 0 unfit to lead. */
+    IntPredicate findsLeaderUnfit = _ -> false;
+
     private final List<Node> nodes = IntStream.range(0, 5).mapToObj(Node::new).toList();
     private final SplittableRandom random;
     private BiPredicate<Integer, Integer> isCut = (_, _) -> false;

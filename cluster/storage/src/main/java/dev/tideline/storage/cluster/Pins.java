@@ -147,7 +147,7 @@ public final class Pins {
             Tree tree = Tree.of(catalog.local());
             int self = catalog.self();
             int source = tree.isFar(self)
-                    ? tree.uplink(self, 0, peers::isUp)
+                    ? tree.uplink(self, 0, catalog::isWell)
                     : catalog.leader().orElse(self);
             ask(source, new Question.Horizon(version, tree.isFar(self)), TIMEOUT)
                     .thenAccept(this::advance);
