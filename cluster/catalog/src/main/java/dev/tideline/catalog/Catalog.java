@@ -42,6 +42,14 @@ public interface Catalog {
     }
 
     /**
+     * The same promise for definitions, users and locks, but its rows may be old. So a slow node need not first apply all that
+     * others have committed.
+     */
+    default CatalogState readDefinitions() {
+        return read();
+    }
+
+    /**
      * Keeps {@link #local} within 50 ms or so of small commits, which otherwise reach it once a second. Call it every second
      * while that matters. It is only a wish, and does not block.
      */

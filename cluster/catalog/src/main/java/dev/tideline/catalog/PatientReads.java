@@ -40,6 +40,8 @@ record PatientReads(
     /** Long, since a tree that is slow because all nodes are busy would send them all to the voters at once. */
     private static final Duration TREE_PATIENCE = Duration.ofSeconds(30);
 
+    private static final Duration DEFINITIONS_PATIENCE = Duration.ofSeconds(5);
+
     CatalogState read(Duration patience) {
         return orFail(() -> tryRead(patience));
     }
@@ -55,6 +57,13 @@ record PatientReads(
 
     CatalogState readUnhurried() {
         return orFail(this::tryReadUnhurried);
+    }
+
+    CatalogState readDefinitions() {
+        return orFail(() -> {
+            CatalogState shared = sharedReads.readDefinitions(DEFINITIONS_PATIENCE);
+            return shared != null && copy.mayShow(shared) ? shared : tryRead(READ_PATIENCE);
+        });
     }
 
     private interface Attempt {

@@ -326,6 +326,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     }
 
     @Override
+    public CatalogState readDefinitions() {
+        return isSlow(self()) ? fresh.readDefinitions() : read();
+    }
+
+    @Override
     public void followClosely() {
         spread.followClosely();
     }

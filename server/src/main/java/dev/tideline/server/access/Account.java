@@ -140,7 +140,7 @@ public final class Account {
     /** Likewise. */
     public void require(Rights rights) {
         if (!isBuiltIn()) {
-            rights.check(catalog.read());
+            rights.check(catalog.readDefinitions());
         }
     }
 }

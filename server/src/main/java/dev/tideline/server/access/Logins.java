@@ -191,7 +191,7 @@ public final class Logins {
 
     private Challenge stored(String name, InetAddress from) {
         requireCatalog();
-        Users users = catalog.read().users();
+        Users users = catalog.readDefinitions().users();
         // For real names too, so that the work tells nothing.
         Verifier decoy = Verifier.decoy(name, users.decoyKey().orElseGet(this::agreeOnDecoyKey));
         return users.find(name)

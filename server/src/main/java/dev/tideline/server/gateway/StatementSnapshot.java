@@ -211,14 +211,17 @@ final class StatementSnapshot implements AutoCloseable {
     /**
      * For a statement that reads no rows, as each of a driver's batch: a round trip to the voters would take longer than all
      * its work. If the transaction has just taken a snapshot, after the statement arrived, this node's copy holds all that was
-     * confirmed before it was sent. Empty otherwise, or if the work fails, as it may for want of the latest change.
+     * confirmed before it was sent. On a slow node, the latest definitions will do too.
+     * Empty otherwise, or if the work fails, as it may for want of the latest change.
      */
     <T> Optional<T> tryWithLocalCopy(Supplier<Optional<T>> work) {
-        if (committed != null || !followsASnapshot || changes.isEmpty()) {
+        boolean isFresh = followsASnapshot && !changes.isEmpty();
+        if (committed != null || !(isFresh || catalog.isSlow(catalog.self()))) {
             return Optional.empty();
         }
+        CatalogState own = isFresh ? catalog.local() : interruption.whileWatching(catalog::readDefinitions);
         try {
-            committed = catalog.local();
+            committed = own;
             rights.check(committed);
             return changes.expectingOnlyIfPresent(work);
         } catch (SqlException _) {

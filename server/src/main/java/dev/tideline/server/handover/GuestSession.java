@@ -89,7 +89,7 @@ final class GuestSession implements Guest, Client {
     public void run() {
         PortableStatement statement = start.statement();
         Account account = Account.named(statement.user(), statement.userId(), node.catalog());
-        Session session = new Session(new Hosting(database, start.began()), account, this, Map.of());
+        Session session = new Session(new Hosting(database, start.began().now()), account, this, Map.of());
         interruption = session.interruption();
         try (session) {
             if (adoptsSettings(session) && !cancelled) {

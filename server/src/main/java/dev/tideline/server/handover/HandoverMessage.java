@@ -1,5 +1,6 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -8,7 +9,6 @@ import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.Recurrence;
 import dev.tideline.server.session.LoadIdStage;
 import dev.tideline.server.session.Signature;
-import java.time.Instant;
 import java.util.List;
 
 /** Between a gateway, which holds a client's socket, and the coordinator that runs a statement for it. */
@@ -25,8 +25,8 @@ sealed interface HandoverMessage {
     record StartRun(long run, PortableStatement read, QueryTicket ticket, boolean sign, long windowBytes)
             implements HandoverMessage {}
 
-    /** Asks for a statement to be described, or to be run as a transaction that began at that time. */
-    record StartSession(long run, PortableStatement statement, int connection, Instant began, boolean onlyDescribes)
+    /** Asks for a statement to be described, or to be run as a transaction whose now() is that of the basis. */
+    record StartSession(long run, PortableStatement statement, int connection, ReadBasis began, boolean onlyDescribes)
             implements HandoverMessage {}
 
     /** All of it, in answer to {@link RunWantsData}. */

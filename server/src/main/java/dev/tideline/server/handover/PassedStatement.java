@@ -1,5 +1,6 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
@@ -155,7 +156,7 @@ final class PassedStatement implements StandIn {
         caller.interruption().trustClientFor(RelayedRead.CLIENT_TRUSTED);
         int connection = caller.settings().connectionNumber();
         return runs.start(
-                helper.getAsInt(), (id, _) -> new StartSession(id, statement, connection, began, onlyDescribes));
+                helper.getAsInt(), (id, _) -> new StartSession(id, statement, connection, ReadBasis.fresh(began, began), onlyDescribes));
     }
 
     private boolean sendsData(RemoteRun run, RunWantsData wanted, BooleanSupplier alone) throws IOException {

@@ -40,7 +40,11 @@ public final class LocalCatalog {
     private record Mark(long version, long insertions) {}
 
     /** An entry, and the version that it made. */
-    private record Link(byte[] entry, Tip tip, boolean isRoutine) {}
+    private record Link(byte[] entry, Tip tip, boolean isRoutine, boolean keptDefinitions) {
+        Link(byte[] entry, History made) {
+            this(entry, made.tip(), made.isRoutine(), made.keptDefinitions());
+        }
+    }
 
     /** By the version that each made, with no gaps. */
     private final ConcurrentSkipListMap<Long, Link> tail = new ConcurrentSkipListMap<>();
@@ -59,6 +63,7 @@ public final class LocalCatalog {
     private volatile History history = History.EMPTY;
     private volatile long eraOfLeader;
     private volatile long lastPressing;
+    private volatile long lastDefinition;
     private long tailBytes;
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
 
@@ -81,6 +86,11 @@ public final class LocalCatalog {
     /** The latest version that was not made by a {@linkplain History#isRoutine routine} entry. */
     long lastPressing() {
         return lastPressing;
+    }
+
+    /** No version after this one, up to any that has been seen here, has changed a definition, a user or a lock. */
+    long lastDefinition() {
+        return lastDefinition;
     }
 
     public RecentDeletions recentDeletions() {
@@ -239,7 +249,7 @@ public final class LocalCatalog {
                     .subList(
                             (int) (version() - deltas.after()), deltas.entries().size())) {
                 next = next.apply(Entry.CODEC.decode(entry));
-                links.add(new Link(entry, next.tip(), next.isRoutine()));
+                links.add(new Link(entry, next));
                 deleted.add(next.deletions());
                 if (!next.insertions().isEmpty()) {
                     inserting.add(next);
@@ -278,7 +288,7 @@ public final class LocalCatalog {
                 return false;
             }
             History next = history.apply(entry);
-            remember(new Link(bytes, next.tip(), next.isRoutine()), next.deletions());
+            remember(new Link(bytes, next), next.deletions());
             recentInsertions.add(next.insertions(), next.state());
             history = next;
         }
@@ -311,6 +321,7 @@ public final class LocalCatalog {
             }
             replaceTail(lastLinks);
             lastPressing = other.version();
+            lastDefinition = other.version();
             history = other;
         }
         announce();
@@ -396,6 +407,9 @@ public final class LocalCatalog {
         long version = link.tip().version();
         if (!link.isRoutine()) {
             lastPressing = version;
+        }
+        if (!link.keptDefinitions()) {
+            lastDefinition = version;
         }
         recentDeletions.add(version, deleted);
         tail.put(version, link);

@@ -1,5 +1,7 @@
 package dev.tideline.catalog.copy;
 
+import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.columns.Cancellation;
@@ -32,7 +34,8 @@ public final class SharedReads {
 
     private record Heard(int node, Fresh answer) {}
 
-    private record Fresh(long catalog, long era, long version) {}
+    /** @param definitions an earlier version, or the same, since which no definition has changed */
+    private record Fresh(long catalog, long era, long version, long definitions) {}
 
     private static final Codec<Long> VERSIONS = Codec.of(Long.class);
     private static final Codec<Fresh> ANSWERS = Codec.of(Fresh.class);
@@ -74,17 +77,28 @@ public final class SharedReads {
 
     /** What {@link QuorumReads#read} would give. Blocks. Null on a near node, and if the tree gave no answer in time. */
     public CatalogState read(Duration patience) throws InterruptedException {
+        return read(patience, now -> now.isFar(self), Fresh::version);
+    }
+
+    /** What {@link dev.tideline.catalog.Catalog#readDefinitions} gives on a slow node, near or far. Otherwise as {@link #read}. */
+    public CatalogState readDefinitions(Duration patience) throws InterruptedException {
+        return read(patience, now -> !now.voters().isEmpty(), Fresh::definitions);
+    }
+
+    private CatalogState read(Duration patience, Predicate<Tree> isOfUse, ToLongFunction<Fresh> needs)
+            throws InterruptedException {
         long deadline = System.nanoTime() + patience.toNanos();
         History fresh = null;
-        for (int failures = 0; tree.get().isFar(self) && deadline - System.nanoTime() > 0; ) {
+        for (int failures = 0; isOfUse.test(tree.get()) && deadline - System.nanoTime() > 0; ) {
             try {
                 Heard heard = await(askUplinks(tree.get(), failures));
                 Fresh answer = heard.answer();
                 long held = answer.version();
                 while (fresh == null && deadline - System.nanoTime() > 0) {
                     Cancellation.checkBeforeWaiting();
-                    catchUp.heard(heard.node(), held);
-                    fresh = copy.await(held, POLL_MILLIS) ? copy.history() : null;
+                    long needed = needs.applyAsLong(answer);
+                    catchUp.heard(heard.node(), needed);
+                    fresh = copy.await(needed, POLL_MILLIS) ? copy.history() : null;
                 }
                 // A copy that is ahead may not be shown until the voters are known to hold as much.
                 if (fresh != null
@@ -165,7 +179,7 @@ public final class SharedReads {
             current = reads.read()
                     .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .thenApply(
-                            state -> new Fresh(state.identity(), copy.history().era(), state.version()));
+                            state -> new Fresh(state.identity(), copy.history().era(), state.version(), Math.min(state.version(), copy.lastDefinition())));
         }
         return current;
     }

@@ -34,6 +34,7 @@ public final class History {
     private List<Insertion> insertions = List.of();
     private RecentDrops drops = RecentDrops.NONE;
     private boolean isRoutine;
+    private boolean keptDefinitions;
 
     History(
             CatalogState state,
@@ -78,6 +79,11 @@ public final class History {
     /** Whether the entry that made it was {@link Routine}. False of an image. */
     public boolean isRoutine() {
         return isRoutine;
+    }
+
+    /** Whether the entry that made this version surely changed no definition, user or lock. False after an image. */
+    public boolean keptDefinitions() {
+        return keptDefinitions;
     }
 
     /** No image has these either. */
@@ -156,6 +162,7 @@ public final class History {
                 open.minus(entry.id()),
                 step.outcome().hasRefusal() && chainsRefusals(entry) ? chained.refused() : chained);
         next.isRoutine = step.outcome() instanceof Outcome.Saved && Routine.is(command);
+        next.keptDefinitions = Routine.keptDefinitions(command, state, step.state());
         next.deletions = step.deletions();
         next.insertions = step.insertions();
         next.drops = drops.plus(step.drops());

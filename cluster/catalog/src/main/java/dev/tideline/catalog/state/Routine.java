@@ -22,6 +22,25 @@ final class Routine {
         };
     }
 
+    /** A wider kind: whether it surely left all that a statement is bound by as it was, locks included. */
+    @SuppressWarnings("ReferenceEquality")
+    static boolean keptDefinitions(Command command, CatalogState before, CatalogState after) {
+        return after.registry == before.registry && after.sharesDefinitionsWith(before) && altersNoTable(command);
+    }
+
+    private static boolean altersNoTable(Command command) {
+        return switch (command) {
+            case Command.OnBehalf behalf -> altersNoTable(behalf.command());
+            case Command.SharedCommit shared -> altersNoTable(shared.rows());
+            case Command.CommitTransaction commit ->
+                commit.steps().stream().noneMatch(TransactionStep.Define.class::isInstance);
+            case Command.BeginUpload _, Command.AbortUpload _, Command.ExpireUpload _, Command.NoteOriginals _ -> true;
+            case Command.MergeSegments _, Command.DealSegments _, Command.ChangeReplicas _ -> true;
+            case Command.Withdraw _, Command.Nothing _ -> true;
+            default -> false;
+        };
+    }
+
     private static boolean addsOnlyFreshSegments(List<TransactionStep> steps) {
         for (TransactionStep step : steps) {
             if (step instanceof TransactionStep.Delete

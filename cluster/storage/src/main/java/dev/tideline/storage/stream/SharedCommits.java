@@ -68,6 +68,9 @@ public final class SharedCommits {
      * A node that takes small commits asks the voters itself, so that its parent cannot hold them up.
      */
     public CatalogState readCatalog() {
+        if (catalog.isSlow(catalog.self())) {
+            return catalog.readDefinitions();
+        }
         return hasOffered ? catalog.readFromFew() : catalog.readUnhurried();
     }
 
