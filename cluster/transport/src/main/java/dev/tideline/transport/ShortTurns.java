@@ -63,7 +63,7 @@ public final class ShortTurns {
 
     private static final MemorySegment ATTRIBUTES = Arena.global().allocate(ATTRIBUTE_BYTES, Long.BYTES);
     private static final Set<Long> COLLECTOR_IDS = new HashSet<>();
-    private static boolean areFavoured;
+    private static volatile boolean areFavoured;
 
     private ShortTurns() {}
 
@@ -104,6 +104,16 @@ public final class ShortTurns {
         if (now != areFavoured) {
             areFavoured = now;
             scheduleAll();
+        }
+    }
+
+    /**
+     * Call between the steps of long work that may wait. Linux takes a processor away only at its next tick, and a slow node's
+     * turn may be over by then, whatever the priorities. It costs a healthy node nothing.
+     */
+    public static void giveWay() {
+        if (areFavoured) {
+            Thread.yield();
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.copy;
 
+import dev.tideline.transport.ShortTurns;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.CatalogState;
@@ -248,6 +249,7 @@ public final class LocalCatalog {
             for (byte[] entry : deltas.entries()
                     .subList(
                             (int) (version() - deltas.after()), deltas.entries().size())) {
+                ShortTurns.giveWay();
                 next = next.apply(Entry.CODEC.decode(entry));
                 links.add(new Link(entry, next));
                 deleted.add(next.deletions());
@@ -277,6 +279,7 @@ public final class LocalCatalog {
 
     /** Takes an entry from this node's own Raft log, unless a peer brought it first. False if the peer brought another. */
     public boolean applyLogged(long version, byte[] bytes) {
+        ShortTurns.giveWay();
         Entry entry = Entry.CODEC.decode(bytes);
         synchronized (this) {
             if (version <= version()) {

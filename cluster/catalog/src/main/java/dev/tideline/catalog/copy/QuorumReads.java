@@ -125,7 +125,8 @@ public final class QuorumReads implements AutoCloseable {
         History history = copy.history();
         Tip tip = history.tip();
         // Thousands of questions may have waited out a pause, and each answer would carry the same entries.
-        Deltas deltas = tip.version() > ask.version() && keepsUp(reader)
+        // A slow reader fetches them once, by itself.
+        Deltas deltas = tip.version() > ask.version() && keepsUp(reader) && !isSlow.test(reader)
                 ? copy.after(ask.version(), Deltas.INLINE_BYTES)
                 : Deltas.NONE;
         var answer = new Answer(ask.read(), history.state().identity(), tip, vouched, deltas);
