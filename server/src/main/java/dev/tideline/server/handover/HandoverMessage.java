@@ -1,11 +1,11 @@
 package dev.tideline.server.handover;
 
-import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.server.resume.QueryTicket;
+import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.resume.Recurrence;
 import dev.tideline.server.session.LoadIdStage;
 import dev.tideline.server.session.Signature;

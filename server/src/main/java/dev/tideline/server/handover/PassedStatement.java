@@ -1,6 +1,5 @@
 package dev.tideline.server.handover;
 
-import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
@@ -18,6 +17,7 @@ import dev.tideline.server.handover.HandoverMessage.RunWritten;
 import dev.tideline.server.handover.HandoverMessage.StartSession;
 import dev.tideline.server.handover.RemoteRuns.RemoteRun;
 import dev.tideline.server.resume.MovePolicy;
+import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
@@ -156,7 +156,8 @@ final class PassedStatement implements StandIn {
         caller.interruption().trustClientFor(RelayedRead.CLIENT_TRUSTED);
         int connection = caller.settings().connectionNumber();
         return runs.start(
-                helper.getAsInt(), (id, _) -> new StartSession(id, statement, connection, ReadBasis.fresh(began, began), onlyDescribes));
+                helper.getAsInt(),
+                (id, _) -> new StartSession(id, statement, connection, ReadBasis.fresh(began, began), onlyDescribes));
     }
 
     private boolean sendsData(RemoteRun run, RunWantsData wanted, BooleanSupplier alone) throws IOException {

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.copy;
 
-import dev.tideline.transport.ShortTurns;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.CatalogState;
@@ -8,6 +7,7 @@ import dev.tideline.catalog.state.Deletion;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
+import dev.tideline.transport.ShortTurns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,7 +1,5 @@
 package dev.tideline.catalog.copy;
 
-import java.util.function.ToLongFunction;
-import java.util.function.Predicate;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.columns.Cancellation;
@@ -17,7 +15,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Reads for far nodes that are in no hurry, so that a thousand which start or load together do not all call the voters.
@@ -178,8 +178,11 @@ public final class SharedReads {
         } else {
             current = reads.read()
                     .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .thenApply(
-                            state -> new Fresh(state.identity(), copy.history().era(), state.version(), Math.min(state.version(), copy.lastDefinition())));
+                    .thenApply(state -> new Fresh(
+                            state.identity(),
+                            copy.history().era(),
+                            state.version(),
+                            Math.min(state.version(), copy.lastDefinition())));
         }
         return current;
     }

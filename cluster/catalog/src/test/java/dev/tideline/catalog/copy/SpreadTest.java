@@ -26,6 +26,7 @@ class SpreadTest {
     private static final int ROOT = 0;
     private static final int INNER = 5;
     private static final int LEAF = 10;
+    private static final int STAND_IN = 6;
     private static final int FAR = 45;
     private static final long PATIENCE_MILLIS = 60_000;
     private static final Spread.Pace NEVER_BY_THE_CLOCK = new Spread.Pace(Duration.ofMillis(1), Duration.ofDays(1));
@@ -33,8 +34,8 @@ class SpreadTest {
 
     private record Node(Transport transport, LocalCatalog copy, CatchUp catchUp, Spread spread) {}
 
-    private final Map<Integer, Address> addresses =
-            Stream.of(ROOT, INNER, LEAF, FAR).collect(Collectors.toMap(Function.identity(), _ -> FreePorts.address()));
+    private final Map<Integer, Address> addresses = Stream.of(ROOT, INNER, LEAF, STAND_IN, FAR)
+            .collect(Collectors.toMap(Function.identity(), _ -> FreePorts.address()));
     private final List<Node> nodes = new ArrayList<>();
 
     @AfterEach
@@ -93,6 +94,20 @@ class SpreadTest {
             node(FAR).catchUp().overheard(ROOT, node(ROOT).copy().history().tip());
         }
         assertReach(version, FAR);
+    }
+
+    @Test
+    void aSlowParentPassesNothingOnAndItsChildFollowsAStandIn() throws Exception {
+        start(NEVER_BY_THE_CLOCK);
+        nodes.forEach(node -> node.spread().passOverAllBut(number -> number != INNER));
+        long version = commit(new Command.Nothing(), 1);
+        node(STAND_IN).catchUp().heard(ROOT, version);
+        assertReach(version, INNER, STAND_IN);
+        assertStayAt(version - 1, FAR);
+
+        node(FAR).spread().followClosely();
+        node(STAND_IN).catchUp().heard(ROOT, commit(ROUTINE, 1));
+        assertReach(version + 1, FAR);
     }
 
     private void start(Spread.Pace pace) throws IOException {

@@ -196,6 +196,31 @@ class SlowGatewayTest {
     }
 
     @Test
+    void otherNodesDescribeAndRunItsLoneWrites() throws Exception {
+        try (Connection connection = CLUSTER.connect(SLOW);
+                Statement statement = connection.createStatement();
+                var _ = slowGateway()) {
+            CLUSTER.execute(0, "CREATE TABLE elsewhere (k INTEGER PRIMARY KEY, n INTEGER)");
+            String upsert = "INSERT INTO elsewhere SELECT k, 1 FROM t WHERE k = ? ON CONFLICT (k) DO UPDATE SET n = 2";
+            try (PreparedStatement prepared = connection.prepareStatement(upsert)) {
+                assertThat(prepared.getParameterMetaData().getParameterTypeName(1))
+                        .isEqualTo("int4");
+                prepared.setInt(1, 1);
+                assertThat(List.of(prepared.executeUpdate(), prepared.executeUpdate()))
+                        .containsOnly(1);
+            }
+            assertThat(statement.executeUpdate("UPDATE elsewhere SET n = n * 10"))
+                    .isOne();
+            assertFails("23505", () -> statement.execute("INSERT INTO elsewhere VALUES (1, 0)"));
+        }
+        assertThat(CLUSTER.query(0, "SELECT n FROM elsewhere")).containsExactly("20");
+        assertThat(CLUSTER.query(
+                        0,
+                        "SELECT node FROM system.queries WHERE text LIKE '%elsewhere S%' AND text NOT LIKE '%system%'"))
+                .anyMatch(node -> !node.equals(String.valueOf(SLOW)));
+    }
+
+    @Test
     void aCopyIsSavedOnceWhicheverNodeFallsSilent() throws Exception {
         CLUSTER.execute(0, "CREATE TABLE doubted (k INTEGER)");
         List<String> saved = new ArrayList<>();
