@@ -215,7 +215,7 @@ public final class Node {
                 handover,
                 new KeptDashboards(catalog, transport, storage, engine, queue, log, budget),
                 lake);
-        handover.start(database::startOn, listener::isServing);
+        handover.start(database, database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log, sources));
         readiness.watch(catalog, handover, storage);
         http.explainReadiness(readiness::remark);
@@ -276,7 +276,7 @@ public final class Node {
                 storage,
                 storage.segmentSink(),
                 budget);
-        transport.execute(ShortTurns::forThisThread);
+        transport.execute(ShortTurns::forTheNetworkThread);
         transport.listen(DATAFLOW, (from, message) -> {
             activity.received(message);
             engine.receive(from, message);

@@ -49,31 +49,68 @@ public final class ShortTurns {
     private static final int IDLE_POLICY = 5;
     private static final int NICE_OFFSET = 16;
     private static final int FAVOURED_NICE = -20;
+
+    /** Before ordinary threads, without starving the compilers, but with a 28th of a favoured thread's share. */
+    private static final int SECOND_NICE = -5;
+
+    private static final int NOT_FAVOURED = Integer.MAX_VALUE;
+
     private static final Map<String, Long> GET_THREAD_ID = Map.of("amd64", 186L, "aarch64", 178L);
 
-    /** The system's ids of the threads that have asked. Guarded by the class, as are the next four. */
-    private static final Map<Thread, Long> THREAD_IDS = new WeakHashMap<>();
+    private static final int PRIORITY_OFFSET = 20;
+    private static final int ROUND_ROBIN_POLICY = 2;
+
+    /** In the place of a nice value: the lowest real-time priority. */
+    private static final int REAL_TIME = Integer.MIN_VALUE;
+
+    /** @param id the system's */
+    private record Asker(long id, int favouredNice) {}
+
+    /** The threads that have asked. Guarded by the class, as are the next four. */
+    private static final Map<Thread, Asker> ASKERS = new WeakHashMap<>();
 
     private static final MemorySegment ATTRIBUTES = Arena.global().allocate(ATTRIBUTE_BYTES, Long.BYTES);
     private static final Set<Long> COLLECTOR_IDS = new HashSet<>();
-    private static boolean areFavoured;
+    private static volatile boolean areFavoured;
     private static boolean isCollectorFavoured;
 
     private ShortTurns() {}
 
     public static ThreadFactory threads(Thread.Builder.OfPlatform builder) {
+        return threads(builder, FAVOURED_NICE);
+    }
+
+    /** For work that grows with what other nodes do. On a slow node it gets only the time that the favoured threads leave. */
+    public static ThreadFactory secondaryThreads(Thread.Builder.OfPlatform builder) {
+        return threads(builder, SECOND_NICE);
+    }
+
+    private static ThreadFactory threads(Thread.Builder.OfPlatform builder, int favouredNice) {
         ThreadFactory plain = builder.factory();
         return work -> plain.newThread(() -> {
-            forThisThread();
+            forThisThread(favouredNice);
             work.run();
         });
     }
 
-    public static synchronized void forThisThread() {
+    public static void forThisThread() {
+        forThisThread(FAVOURED_NICE);
+    }
+
+    /**
+     * While favoured, it comes before every ordinary thread, where the system allows that, as under the service's LimitRTPRIO.
+     * No nice value does as much: a process that is continued wakes all its threads at once, and they use up its turn. See
+     * journal/bugs/coordination/slow-node-never-catches-up-with-commits.md.
+     */
+    public static void forTheNetworkThread() {
+        forThisThread(REAL_TIME);
+    }
+
+    private static synchronized void forThisThread(int favouredNice) {
         if (SYSTEM_CALL != null) {
             long id = idOfThisThread();
-            THREAD_IDS.put(Thread.currentThread(), id);
-            schedule(id, TURN_NANOS, areFavoured);
+            ASKERS.put(Thread.currentThread(), new Asker(id, favouredNice));
+            schedule(id, TURN_NANOS, areFavoured ? favouredNice : NOT_FAVOURED);
         }
     }
 
@@ -85,6 +122,16 @@ public final class ShortTurns {
         if (now != areFavoured) {
             areFavoured = now;
             scheduleAll();
+        }
+    }
+
+    /**
+     * Call between the steps of long work that may wait. Linux takes a processor away only at its next tick, and a slow node's
+     * turn may be over by then, whatever the priorities. It costs a healthy node nothing.
+     */
+    public static void giveWay() {
+        if (areFavoured) {
+            Thread.yield();
         }
     }
 
@@ -112,17 +159,18 @@ public final class ShortTurns {
 
     /** Tells the system again what it knows. A slow node could not afford to run that code for the first time. */
     public static synchronized void scheduleAll() {
-        for (Map.Entry<Thread, Long> thread : THREAD_IDS.entrySet()) {
+        for (Map.Entry<Thread, Asker> thread : ASKERS.entrySet()) {
             if (thread.getKey().isAlive()) {
-                schedule(thread.getValue(), TURN_NANOS, areFavoured);
+                Asker asker = thread.getValue();
+                schedule(asker.id(), TURN_NANOS, areFavoured ? asker.favouredNice() : NOT_FAVOURED);
             }
         }
         for (long id : COLLECTOR_IDS) {
-            schedule(id, USUAL_TURN, areFavoured || isCollectorFavoured);
+            schedule(id, USUAL_TURN, areFavoured || isCollectorFavoured ? FAVOURED_NICE : NOT_FAVOURED);
         }
     }
 
-    private static void schedule(long thread, long turnNanos, boolean isFavoured) {
+    private static void schedule(long thread, long turnNanos, int nice) {
         // The first thread keeps the priority that the process was started with.
         if (call(SET_ATTRIBUTES + 1, PROCESS_ID, ATTRIBUTES, ATTRIBUTE_BYTES) != 0) {
             return;
@@ -131,12 +179,25 @@ public final class ShortTurns {
         ATTRIBUTES.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
         // SCHED_FLAG_RESET_ON_FORK: threads that this one starts keep the usual turns.
         ATTRIBUTES.set(JAVA_LONG, FLAGS_OFFSET, 1);
+        if (nice == REAL_TIME && makeRealTime(thread)) {
+            return;
+        }
         ATTRIBUTES.set(JAVA_LONG, RUNTIME_OFFSET, turnNanos);
-        ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, isFavoured ? FAVOURED_NICE : usualNice);
-        if (call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0) != 0 && isFavoured) {
+        ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, Math.clamp(nice, FAVOURED_NICE, usualNice));
+        if (call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0) != 0 && nice < usualNice) {
             ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, usualNice);
             call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0);
         }
+    }
+
+    private static boolean makeRealTime(long thread) {
+        int policy = ATTRIBUTES.get(JAVA_INT, POLICY_OFFSET);
+        ATTRIBUTES.set(JAVA_INT, POLICY_OFFSET, ROUND_ROBIN_POLICY);
+        ATTRIBUTES.set(JAVA_INT, PRIORITY_OFFSET, 1);
+        boolean isMade = call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0) == 0;
+        ATTRIBUTES.set(JAVA_INT, POLICY_OFFSET, policy);
+        ATTRIBUTES.set(JAVA_INT, PRIORITY_OFFSET, 0);
+        return isMade;
     }
 
     /**
