@@ -42,6 +42,14 @@ public interface Catalog {
     }
 
     /**
+     * The same promise for definitions, users and locks, but its rows may be old. So a slow node need not first apply all that
+     * others have committed.
+     */
+    default CatalogState readDefinitions() {
+        return read();
+    }
+
+    /**
      * Keeps {@link #local} within 50 ms or so of small commits, which otherwise reach it once a second. Call it every second
      * while that matters. It is only a wish, and does not block.
      */
@@ -113,6 +121,11 @@ public interface Catalog {
     /** Up, and not known to be cut from this node. A hint, and free. */
     default boolean isWithinReach(int node) {
         return isUp(node) && !health().isCut(self(), node);
+    }
+
+    /** Within reach, and neither slow nor cut off, so that this node would not have to wait for it. A hint, and free. */
+    default boolean isWell(int node) {
+        return isWithinReach(node) && !health().isImpaired(node);
     }
 
     /** Whether this node is cut from all others, though they are up. A hint, and free. */

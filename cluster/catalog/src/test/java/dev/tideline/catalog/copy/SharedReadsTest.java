@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.FreePorts;
 import dev.tideline.catalog.fence.Position;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Transport;
 import java.io.IOException;
@@ -15,14 +18,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A far node and its parent, which stands for all the voters. The test hands out commits. */
+@Timeout(120)
 class SharedReadsTest {
     private static final Tree TREE = new Tree(List.of(0, 1, 2, 3, 4), 46);
     private static final int FAR = 45;
     private static final int PARENT = TREE.uplink(FAR, 0, _ -> true);
 
-    private final Map<Integer, Address> addresses = Map.of(FAR, FreePorts.address(), PARENT, FreePorts.address());
+    private static final int STAND_IN = TREE.uplink(FAR, 1, _ -> true);
+
+    private final Map<Integer, Address> addresses =
+            Map.of(FAR, FreePorts.address(), PARENT, FreePorts.address(), STAND_IN, FreePorts.address());
 
     @Test
     void aNodeLeftRunningAcrossAnOverrideDoesNotTakeItsOwnVersionForTheOneOfThatNumber() throws Exception {
@@ -38,6 +46,45 @@ class SharedReadsTest {
             commit(new Command.Nothing(), 1_000_000, parent);
             assertThat(far.shared.read(Duration.ofMillis(500))).isNull();
         }
+    }
+
+    @Test
+    void aQuestionThatTheParentLeavesUnansweredIsAlsoPutToAStandIn() throws Exception {
+        try (Node parent = new Node(PARENT);
+                Node standIn = new Node(STAND_IN);
+                Node far = new Node(FAR)) {
+            found(standIn, standIn, far);
+            parent.transport.ignore(_ -> true);
+            // Its patience is over by the time that the first question fails, so no second try can give the answer.
+            CatalogState state = null;
+            while (state == null) {
+                state = far.shared.read(Duration.ofSeconds(2));
+            }
+            assertThat(state.version()).isOne();
+        }
+    }
+
+    @Test
+    void aSlowNodeAppliesOthersEntriesOnlyAsFarAsTheLastDefinition() throws Exception {
+        try (Node parent = new Node(PARENT);
+                Node far = new Node(FAR)) {
+            found(parent, parent, far);
+            commit(new Command.BeginUpload(PARENT), 1, parent);
+            assertThat(far.shared.readDefinitions(Duration.ofMinutes(1)).version())
+                    .isOne();
+
+            commit(new Command.CreateTable("t", List.of(new Column("k", Type.BIGINT, true)), List.of(), 1), 1, parent);
+            commit(new Command.BeginUpload(PARENT), 1, parent);
+            assertThat(far.shared.readDefinitions(Duration.ofMinutes(1)).table("t"))
+                    .isPresent();
+        }
+    }
+
+    private static void found(Node voter, Node... knownTo) {
+        var members = IntStream.range(0, TREE.size())
+                .mapToObj(node -> new Member(node, "host", node, node == voter.transport.self()));
+        commit(new Command.Found(1, members.toList()), 1, knownTo);
+        voter.reads.vouch();
     }
 
     private static void commit(Command command, long term, Node... knownTo) {
