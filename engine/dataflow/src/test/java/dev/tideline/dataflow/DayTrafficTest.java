@@ -140,6 +140,15 @@ class DayTrafficTest {
         assertThat(sent.messages.get("Fetch")).as("%s", sent.messages).isLessThan(20 * NODES);
     }
 
+    @Test
+    void aFewOfTheCustomersGroupsNeedNoCombiners() {
+        Sent sent = run(100, "SELECT customer, sum(pieces) FROM events WHERE pieces < 5 GROUP BY customer");
+
+        assertThat(totals(sent)).isEqualTo(totals(event -> event.pieces < 5, Event::customer));
+        assertThat(sent.messages.get("Delegate")).as("one stage has relays").isLessThan(14);
+        assertThat(sent.allMessages()).as("%s", sent.messages).isLessThan(8 * NODES);
+    }
+
     private static void assertOneScan(Sent sent, long mostBytes) {
         assertThat(sent.messages).doesNotContainKey("Fetch");
         assertThat(sent.allMessages()).as("%s", sent.messages).isLessThan(MESSAGES_OF_A_SCAN);

@@ -569,6 +569,10 @@ final class Driver {
 
     private OutputBuffer newDraft() {
         return new OutputBuffer(
-                taskQueue.fragment().job(), taskQueue.shuffleStore(), taskQueue.budgetForDraft(), host.nanos());
+                taskQueue.fragment().job(),
+                taskQueue.shuffleStore(),
+                taskQueue.budgetForDraft(),
+                host.nanos(),
+                taskQueue.mostSentStates());
     }
 }

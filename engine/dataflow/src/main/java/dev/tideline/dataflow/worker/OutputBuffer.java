@@ -22,11 +22,14 @@ final class OutputBuffer implements Draft {
     private final List<Run> parts = new ArrayList<>();
     private final BitSet splits = new BitSet();
     private final long startedAt;
+    private final long mostSentStates;
     private MemoryBudget memory;
     private Collector collector;
     private Readings readings = Readings.NONE;
 
-    OutputBuffer(Job job, ShuffleStore store, MemoryBudget budget, long now) {
+    /** @param mostSentStates so few for a shuffle are sent, for a relay to hold */
+    OutputBuffer(Job job, ShuffleStore store, MemoryBudget budget, long now, long mostSentStates) {
+        this.mostSentStates = mostSentStates;
         this.output = job.output();
         this.feedsShards = job.feedsShards();
         this.store = store;
@@ -58,7 +61,7 @@ final class OutputBuffer implements Draft {
         }
         List<Run> stored = result.takeParts();
         if (!stored.isEmpty()) {
-            storeCollected();
+            store(collector.drain());
             startCollecting();
             parts.addAll(stored);
         }
@@ -81,11 +84,13 @@ final class OutputBuffer implements Draft {
     @Override
     public TaskOutput finish(int self, LongSupplier newId) {
         TaskOutput.Content content;
-        if (output.route() instanceof OutputSpec.Route.Send && parts.isEmpty()) {
-            content = new TaskOutput.Sent(collector.drain());
+        List<Batch> batches = collector.drain();
+        if (parts.isEmpty()
+                && (output.route() instanceof OutputSpec.Route.Send || CellStates.areFew(batches, mostSentStates))) {
+            content = new TaskOutput.Sent(batches);
             memory.close();
         } else {
-            storeCollected();
+            store(batches);
             content =
                     parts.isEmpty() ? TaskOutput.Held.nothing(self) : store.hold(newId.getAsLong(), parts, feedsShards);
         }
@@ -97,8 +102,7 @@ final class OutputBuffer implements Draft {
         collector = Collector.of(output, memory);
     }
 
-    private void storeCollected() {
-        List<Batch> batches = collector.drain();
+    private void store(List<Batch> batches) {
         if (batches.stream().anyMatch(batch -> batch.size() > 0)) {
             parts.add(store.write(batches, output.route()));
         }

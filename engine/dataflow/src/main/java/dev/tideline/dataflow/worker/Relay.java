@@ -27,6 +27,7 @@ import dev.tideline.dataflow.schedule.Branching;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.schedule.RelayTree;
 import dev.tideline.dataflow.schedule.StageScheduler;
+import dev.tideline.dataflow.shuffle.ShuffleStore;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class Relay implements StageScheduler.Client {
     private final JobId id;
     private final Job job;
     private final MemoryBudget budget;
+    private final ShuffleStore store;
     /** For pieces that are gathered or being merged. They cannot spill, but can be passed up at any time. */
     private final RevocableMemory memory;
 
@@ -67,6 +69,9 @@ final class Relay implements StageScheduler.Client {
     private final Map<Long, Long> complainedAt = new HashMap<>();
     private final Set<Integer> shunned;
     private final Set<Integer> unfit;
+    /** Made when the first states come to be held. */
+    private Optional<CellStates> cellStates = Optional.empty();
+
     private ShuffleInputs shuffled;
     private List<TaskOutput> gathered = new ArrayList<>();
     private Counts counts = Counts.NONE;
@@ -88,6 +93,7 @@ final class Relay implements StageScheduler.Client {
             Job job,
             SplitSource splits,
             MemoryBudget budget,
+            ShuffleStore store,
             Runnable whenOver) {
         this.post = jobRegistry.post();
         this.host = post.host();
@@ -98,6 +104,7 @@ final class Relay implements StageScheduler.Client {
         this.id = delegate.job();
         this.job = job;
         this.budget = budget;
+        this.store = store;
         this.whenOver = whenOver;
         this.memory = budget.revocable(() -> post.decideSoon(id.query(), this::passUp));
         this.shuffled = delegate.shuffled();
@@ -112,7 +119,11 @@ final class Relay implements StageScheduler.Client {
 
     /** Empty if this node lacks some of the splits' pages or the broadcasts' rows, which it then asks to be sent. */
     static Optional<Relay> of(
-            JobRegistry jobRegistry, Message.Delegate delegate, MemoryBudget budget, Runnable whenOver) {
+            JobRegistry jobRegistry,
+            Message.Delegate delegate,
+            MemoryBudget budget,
+            ShuffleStore store,
+            Runnable whenOver) {
         Job job = jobRegistry
                 .broadcasts()
                 .complete(Outbox.JOBS.decode(delegate.definition()))
@@ -134,7 +145,7 @@ final class Relay implements StageScheduler.Client {
                     .post()
                     .reply(new Message.Lacking(delegate.job(), lacking.build().toArray()));
         }
-        return splits.map(roster -> new Relay(jobRegistry, delegate, job, roster, budget, whenOver));
+        return splits.map(roster -> new Relay(jobRegistry, delegate, job, roster, budget, store, whenOver));
     }
 
     void start(boolean rollCall) {
@@ -322,7 +333,11 @@ final class Relay implements StageScheduler.Client {
             return;
         }
         if (job.output().route() instanceof OutputSpec.Route.Hold) {
-            passUpHeld();
+            if (gathered.stream().anyMatch(Relay::isSent)) {
+                holdStates();
+            } else {
+                passUpHeld();
+            }
             return;
         }
         passedUpAt = gathered.isEmpty() ? passedUpAt : host.nanos();
@@ -331,7 +346,7 @@ final class Relay implements StageScheduler.Client {
         gathered = new ArrayList<>();
         mergingBytes = gatheredBytes;
         gatheredBytes = 0;
-        if (pieces.size() < 2 || !pieces.stream().allMatch(piece -> piece.content() instanceof TaskOutput.Sent)) {
+        if (pieces.size() < 2 || !pieces.stream().allMatch(Relay::isSent)) {
             reportTaken(pieces, last);
             return;
         }
@@ -348,6 +363,32 @@ final class Relay implements StageScheduler.Client {
         });
     }
 
+    private void holdStates() {
+        CellStates states =
+                cellStates.orElseGet(() -> new CellStates(store, job.output().route(), host.random()));
+        cellStates = Optional.of(states);
+        List<TaskOutput> pieces = gathered.stream().filter(Relay::isSent).toList();
+        gathered.removeIf(Relay::isSent);
+        mergingBytes = gatheredBytes;
+        gatheredBytes = 0;
+        merging = true;
+        host.computeFirst(() -> {
+            Optional<TaskOutput> held = states.hold(pieces.size() < 2 ? pieces : mergeOrBypass(pieces));
+            post.decideSoon(id.query(), () -> {
+                merging = false;
+                mergingBytes = 0;
+                memory.resize(heldBytes());
+                if (!stopped) {
+                    held.ifPresent(gathered::add);
+                    passUpHeld();
+                    if (complete) {
+                        passUp();
+                    }
+                }
+            });
+        });
+    }
+
     /** Ever less often, so that a long job's pieces reach the gateway as a few ranges for each holder. */
     private void passUpHeld() {
         long now = host.nanos();
@@ -357,10 +398,10 @@ final class Relay implements StageScheduler.Client {
                 || now - startedAt < Durations.SECOND) {
             passedUpAt = now;
             unreportedSplits = 0;
-            report(TaskOutput.joined(gathered, 0, 0), complete);
-            gathered = new ArrayList<>();
-            gatheredBytes = 0;
-            memory.resize(0);
+            List<TaskOutput> held =
+                    gathered.stream().filter(piece -> !isSent(piece)).toList();
+            gathered.removeIf(piece -> !isSent(piece));
+            report(TaskOutput.joined(held, 0, 0), complete && gathered.isEmpty());
         } else {
             report(List.of(), false);
         }
@@ -382,6 +423,10 @@ final class Relay implements StageScheduler.Client {
             Heap.survive(failure);
             return pieces;
         }
+    }
+
+    private static boolean isSent(TaskOutput piece) {
+        return piece.content() instanceof TaskOutput.Sent;
     }
 
     private static long sentBytes(TaskOutput piece) {

@@ -444,6 +444,10 @@ final class TaskQueue {
         return hasLastPortion ? queuedWeight : 2 * queuedWeight;
     }
 
+    long mostSentStates() {
+        return CellStates.mostSent(id, fragment().job(), ageNanos(), host);
+    }
+
     void deliver(Draft draft) {
         TaskOutput piece = reports.deliver(draft);
         if (fragment().job().output().route() instanceof OutputSpec.Route.Send) {

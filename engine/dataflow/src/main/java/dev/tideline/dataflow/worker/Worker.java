@@ -337,10 +337,11 @@ public final class Worker {
         jobRegistry.involved().open(delegate.job().query());
         // It holds its job's broadcast rows, and a recursion has any number of jobs.
         Runnable forget = () -> visit.relays.remove(delegate.job());
-        Relay.of(jobRegistry, delegate, visit.budget, forget).ifPresent(relay -> {
-            visit.relays.put(delegate.job(), relay);
-            relay.start(delegate.rollCall());
-        });
+        Relay.of(jobRegistry, delegate, visit.budget, visit.shuffleStore, forget)
+                .ifPresent(relay -> {
+                    visit.relays.put(delegate.job(), relay);
+                    relay.start(delegate.rollCall());
+                });
     }
 
     private TaskQueue assignment(JobId job) {
