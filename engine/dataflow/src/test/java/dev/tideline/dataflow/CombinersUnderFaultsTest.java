@@ -18,9 +18,14 @@ class CombinersUnderFaultsTest {
 
     private static final int RUNS = Integer.getInteger("seeds", 20);
 
-    /** @param newList the message that says where pieces were made again. On 48 nodes, the join has too few combiners for relays */
+    /** @param newList the message that says where pieces were made again. On 48 nodes, there are too few combiners for relays */
     @ParameterizedTest
-    @CsvSource({"MANY_GROUPS, 48, Reroute", "JOIN, 48, " + ManyMachines.NEW_LIST, "JOIN, 80, Reroute"})
+    @CsvSource({
+        "MANY_GROUPS, 48, " + ManyMachines.NEW_LIST,
+        "MANY_GROUPS, 128, Reroute",
+        "JOIN, 48, " + ManyMachines.NEW_LIST,
+        "JOIN, 80, Reroute"
+    })
     void everyRowIsCountedOnce(Shape shape, int nodes, String newList) {
         ManyMachines machines = new ManyMachines(nodes);
         long healthyNanos = machines.alone(shape, 2).millis().getFirst() * MILLISECOND;

@@ -137,7 +137,7 @@ class DayTrafficTest {
                         .sorted(Comparator.reverseOrder())
                         .limit(9)
                         .toList());
-        assertThat(sent.messages.get("Fetch")).as("%s", sent.messages).isLessThan(20 * NODES);
+        assertThat(sent.messages.get("Fetch")).as("%s", sent.messages).isLessThan(9 * NODES);
     }
 
     @Test

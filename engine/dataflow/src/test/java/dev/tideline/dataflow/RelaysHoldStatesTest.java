@@ -27,6 +27,7 @@ class RelaysHoldStatesTest {
     private static final int ROWS = 24_000;
     private static final int GROUPS = 2000;
     private static final int GATEWAY = 5;
+    private static final long POOL_BYTES = 1L << 30;
     private static final int RUNS = Integer.getInteger("seeds", 25);
     private static final String SQL = "SELECT count(*), sum(n), sum(s), min(n), max(n) FROM"
             + " (SELECT count(*) AS n, sum(x) AS s FROM t GROUP BY x % " + GROUPS + ") groups";
@@ -34,7 +35,7 @@ class RelaysHoldStatesTest {
     enum Fault {
         DEATH,
         PAUSE,
-        FULL_HEAP,
+        FULL_POOL,
         LOST_MESSAGES
     }
 
@@ -97,7 +98,7 @@ class RelaysHoldStatesTest {
         switch (fault) {
             case DEATH -> trial.cluster.after(after, relay::crash);
             case PAUSE -> trial.cluster.after(after, () -> relay.pause(random.nextLong(300 * MILLISECOND)));
-            case FULL_HEAP -> relay.fillHeapAfter(random.nextLong(40));
+            case FULL_POOL -> trial.cluster.after(after, () -> relay.occupy(POOL_BYTES - relay.reservedBytes()));
             case LOST_MESSAGES -> {}
         }
     }
@@ -115,7 +116,7 @@ class RelaysHoldStatesTest {
 
     private static Trial trial(int leastReducerRows) {
         Sizes sizes = new Sizes(20, 1000, 1000, 10, 0, 100, leastReducerRows, 1 << 18, Memory.USUAL);
-        return new Trial().table("t", ROWS, 4 * NODES).on(sizes, NODES, segment -> {
+        return new Trial().table("t", ROWS, 4 * NODES).on(sizes, NODES, POOL_BYTES, segment -> {
             int cell = segment.partition() % NODES / 16 * 16;
             return IntStream.range(0, 3)
                     .mapToObj(copy -> cell + (segment.partition() + copy) % 16)

@@ -38,10 +38,14 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
     /** There, no core is idle, so more reducers save no time. */
     private static final int TIMES_IN_A_CROWD = 4;
 
-    static long leastFetchBytes(Query query) {
+    /** States are sent in about a quarter of the bytes that they take in memory. */
+    private static final int TIMES_FOR_STATES = 4;
+
+    static long leastFetchBytes(Query query, boolean ofStates) {
         return FETCH_BYTES_PER_REDUCER_ROW
                 * query.sizes().leastReducerRows()
-                * (query.health().tempo() == Tempo.CROWDED ? TIMES_IN_A_CROWD : 1);
+                * (ofStates ? TIMES_FOR_STATES : 1)
+ * (query.health().tempo() == Tempo.CROWDED ? TIMES_IN_A_CROWD : 1);
     }
 
     /** Into how many stripes these pieces' bytes are worth cutting. Zero if reducers are better off fetching them as they are. */
@@ -62,7 +66,7 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
         int seats = grid.seatsPerDistrict();
         long needed =
                 Math.ceilDiv(bytes * 5 / 4 / districts, query.sizes().memory().mostReducerBytes());
-        long worthwhile = bytes / holders / leastFetchBytes(query);
+        long worthwhile = bytes / holders / leastFetchBytes(query, form instanceof OutputForm.Partials);
         long wanted = needed > seats
                 ? Math.ceilDiv(needed, seats) * seats
                 : Math.clamp(worthwhile, Math.max(1, needed), seats);

@@ -167,7 +167,10 @@ public final class Pass {
                     case Shuffle _ -> {
                         Reducers reducers = new Reducers(
                                 query, inputs.listed(), pipeline.divisibleInputs(), RowCost.of(pipeline.fragment()));
-                        Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes);
+                        boolean ofStates = inputs.madeAs().values().stream()
+                                .allMatch(made -> made.form() instanceof OutputForm.Partials);
+                        Optional<List<Split>> seated =
+                                atHomes ? Optional.empty() : reducers.onGrid(output, stripes, ofStates);
                         isOnGrid = seated.isPresent();
                         yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
                     }

@@ -79,12 +79,12 @@ final class Reducers {
     }
 
     /** Empty unless the inputs are already cut into so many stripes on the grid, and fit its seats. */
-    Optional<List<Split>> onGrid(OutputSpec output, int stripes) {
+    Optional<List<Split>> onGrid(OutputSpec output, int stripes, boolean ofStates) {
         GridSeats grid = new GridSeats(query, query.grid(), stripes);
         if (stripes == 0 || markedTiles(output).isPresent() || bytes / grid.size() > mostBytesEach(output)) {
             return Optional.empty();
         }
-        long worthwhile = bytes / query.grid().districts() / Combiners.leastFetchBytes(query);
+        long worthwhile = bytes / query.grid().districts() / Combiners.leastFetchBytes(query, ofStates);
         long cores = Math.clamp(
                 worthwhile,
                 stripes,

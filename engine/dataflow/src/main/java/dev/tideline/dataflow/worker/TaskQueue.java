@@ -84,6 +84,7 @@ final class TaskQueue {
     private volatile Reuse reuse;
     private volatile boolean rollCall;
     private volatile boolean stopped;
+    private volatile boolean holdsPiece;
 
     // Guarded by this.
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
@@ -444,12 +445,16 @@ final class TaskQueue {
         return hasLastPortion ? queuedWeight : 2 * queuedWeight;
     }
 
+    /** A node that holds a piece must be fetched from anyway. */
     long mostSentStates() {
-        return CellStates.mostSent(id, fragment().job(), ageNanos(), host);
+        return holdsPiece ? 0 : CellStates.mostSent(id, fragment().job(), ageNanos(), host);
     }
 
     void deliver(Draft draft) {
         TaskOutput piece = reports.deliver(draft);
+        if (piece.content() instanceof TaskOutput.Held held && held.rows() > 0) {
+            holdsPiece = true;
+        }
         if (fragment().job().output().route() instanceof OutputSpec.Route.Send) {
             countSent(piece.content().bytes());
         }
