@@ -8,6 +8,8 @@ Status: open
 
 **One cause is mended:** [the old leader logged beyond its heir](a-note-spoils-the-hand-over.md). With the heir's requests for votes delayed by 150 ms, the unmended code needed a second election in three trials of three, after three or four voters had refused the heir, with gaps of 1.9 to 2.4 s. After the mend no voter refused it in nine. We had taken this for the cause of the 6.2 s, and were probably wrong.
 
+**Since then,** an heir that [proves slow at once](slow-leader-stalls-writes-longer-than-a-paused-one.md) is no longer protected. These trials were not repeated.
+
 **The larger cause is open: the heir can be one of the slow voters.** The leader chooses 0.2 s into the fault, probably before it has heard the others' word. `Reigns` then protects the heir until its slowness has lasted, and it hands over again at 4.3 to 4.8 s. On an idle machine, the first trial on each of twelve new clusters had these gaps, in seconds:
 
 | | as built | with votes delayed |

@@ -2,12 +2,34 @@
 
 Status: open
 
-In short: its clients wait for its own copy of the catalog, which falls ever further behind.
+In short: lone writes now go to a helper, and the network thread comes first; what must stay on the node still waits.
 
-2027-01-10. An independent model review of stalls stopped one follower for 95 ms of every 100, while the others took 50 small commits a second. It still shows: a `COPY` through that node took 29.9 s and a lookup 8.8 s, against 2.2 and 1.4 without the others' commits.
+2027-01-10. An independent model review of stalls stopped one follower for 95 ms of every 100, while the others took 50 small commits a second. A `COPY` through that node took 29.6 s, and a lookup 5.5 s.
 
-**Cause,** by reading. The node applies commits more slowly than they come, and its compiler gets almost no time. A `COPY` waits for that copy of the catalog.
+**Causes.** The node has about 35 ms of processor a second, and cold code applies commits more slowly than they come.
+- A write, a login and a driver's `Describe` each waited for its own copy of the catalog.
+- Reads were handed over, but its network thread got 6 to 8 ms a second at a nice value of -20, and was runnable for all the rest.
+- Each retry of any read of the catalog brought it 128 KB of entries from every voter: 2 MB a second.
 
-**Not tried.** No fix has been attempted.
+**Fix.**
+- A helper describes a statement, or runs a lone write, in a session of its own. [Why so](../../decisions/coordination/a-slow-gateways-writes.md).
+- Logins, checks of rights and plain appends in a block catch up only to the last definition (`Catalog.readDefinitions`).
+- The network thread of a slow node runs in real time. Voters send a slow reader no entries, and ask a slow voter only after 250 ms.
 
-**Test.** None. It is a matter of time, on a node whose code is still cold.
+One run each, of 15 to 20 s, on five cores of a busy machine. All rows have writes passed on.
+
+| the slow node's own clients, median and worst in s | `COPY` | lookup |
+|---|---|---|
+| appliers at -5, and not -20 | 1.7, 6.4; and 5.2, 14 | 1.0, 3.9; and 1.5, 12 |
+| they also yield between entries | 8.0, 12 | 5.1, 12 |
+| that, and turns of 10 ms for the network thread and sessions | 0.9, 6.8 | 0.5, 9.8 |
+| that, and all other threads in the idle class instead | 14, 14 | 9.9, 11 |
+| that, and the network thread in real time instead | 0.30, 1.2 | 0.18, 1.2 |
+
+**Wrong guess:** that priorities decide who gets a short turn. Being continued wakes all 130 threads, and the fair scheduler lets them run before one that has just had more than its share. So the yield and the appliers' lower priority showed no gain by themselves. They stay, for the sessions' sake. Idle disk threads, a quarter of all, now end after two seconds and not sixty.
+
+**Cost.** The service needs `LimitRTPRIO=1`. A real-time thread that spins on a queue whose writer it has displaced would hold one core until Linux steps in, for up to a second. That was not seen.
+
+**Still open.** A block's `UPDATE` or upsert, a write with `RETURNING`, a definition and a large `COPY` wait for the copy. So does a write that began before the verdict. The case's worst times were 4.5 and 4.3 s, against a limit of 2 s over the healthy time. A young collection takes 1.5 s there.
+
+**Tests.** `PassedStatementTest`, `SlowGatewayTest.otherNodesDescribeAndRunItsLoneWrites` and `SharedReadsTest.aSlowNodeAppliesOthersEntriesOnlyAsFarAsTheLastDefinition`. Nothing tests the priorities, which are a matter of time.

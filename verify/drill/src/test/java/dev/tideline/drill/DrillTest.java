@@ -62,6 +62,12 @@ class DrillTest {
 
     @Test
     @Tag("long")
+    void promisesHoldBesideASlowLeaderAHalfCutOneAndANodeThatIsCutOff() throws Exception {
+        drill(List.of(FaultKind.SLOW_LEADER, FaultKind.HALF_CUT_LEADER, FaultKind.CUT_OFF), Duration.ZERO, false);
+    }
+
+    @Test
+    @Tag("long")
     void promisesHoldWhenTheNodesThatKnowMostStartLast() throws Exception {
         drill(List.of(FaultKind.LATE_HOLDER, FaultKind.FORMER_VOTERS), Duration.ZERO, false);
     }

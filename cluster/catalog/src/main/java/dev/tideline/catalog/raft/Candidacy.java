@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +50,7 @@ final class Candidacy {
     private static final long LONGEST_STEP_NANOS = Duration.ofMillis(250).toNanos();
 
     private final int self;
-    private final long silenceNanos;
-    private final IntPredicate refusesConnections;
+    private final IntFunction<Duration> silence;
     private final IntPredicate isUnfit;
     private final Map<Integer, Answer> answers = new HashMap<>();
 
@@ -71,11 +71,11 @@ final class Candidacy {
     private long quietNanos;
     private long poll;
 
-    Candidacy(int self, Duration silence, IntPredicate refusesConnections, IntPredicate isUnfit) {
+    /** @param silence how long that leader may be silent, as things stand */
+    Candidacy(int self, IntFunction<Duration> silence, IntPredicate isUnfit) {
         this.isUnfit = isUnfit;
         this.self = self;
-        this.silenceNanos = silence.toNanos();
-        this.refusesConnections = refusesConnections;
+        this.silence = silence;
     }
 
     /** So much time has passed, and Raft now has this role. */
@@ -210,9 +210,7 @@ final class Candidacy {
         if (electionsSinceLeader > 0) {
             return quietNanos >= FIRST_ELECTION_NANOS << Math.min(electionsSinceLeader - 1, MOST_DOUBLINGS);
         }
-        return leader < 0
-                || quietNanos >= silenceNanos
-                || (leader != self && (refusesConnections.test(leader) || isUnfit.test(leader)));
+        return leader < 0 || quietNanos >= silence.apply(leader).toNanos() || (leader != self && isUnfit.test(leader));
     }
 
     private void restart() {

@@ -25,7 +25,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
@@ -76,8 +75,7 @@ final class RaftRun implements AutoCloseable {
     /** Set before this voter takes any entry from a leader, or sends one as the leader. */
     volatile boolean hasHadLeader;
 
-    /** The word of {@link SlowLeaders}. It does not block. */
-    volatile IntPredicate isUnfitToLead = _ -> false;
+    volatile SlowLeaders.Verdict leaderVerdict = SlowLeaders.Verdict.NONE;
 
     private final int self;
     private final Object turn = new Object();
@@ -101,9 +99,13 @@ final class RaftRun implements AutoCloseable {
         this.pace = new MajorityPace(this, self);
         this.candidacy = new Candidacy(
                 self,
-                silence,
-                node -> transport.wasRefusedBy(node, Voter.CHANNEL),
-                leader -> isUnfitToLead.test(leader));
+                leader -> {
+                    if (leader != self && transport.wasRefusedBy(leader, Voter.CHANNEL)) {
+                        return Duration.ZERO;
+                    }
+                    return leaderVerdict.isMute(leader) ? VoterSettings.SHORTEST_SILENCE : silence;
+                },
+                leader -> leaderVerdict.isUnfit(leader));
         this.leaderWatch =
                 new LeaderWatch(this, self, candidacy, () -> liveness.health().isImpaired(self) || isLeaving());
         this.machine = new CatalogMachine(

@@ -14,24 +14,42 @@ final class Reigns {
     private static final Duration MEMORY = Duration.ofMinutes(5);
     private static final int MOST_DOUBLINGS = 5;
 
+    /** A leader that hands over has seldom heard yet who else turned slow with it. */
+    private static final Duration PROBATION = Duration.ofSeconds(2);
+
+    /** While a leader keeps the lead through a brief trouble. */
+    record Protection(long fromNanos, long untilNanos) {
+        boolean covers(long nanos) {
+            return nanos - fromNanos >= 0 && nanos - untilNanos < 0;
+        }
+    }
+
     /** When the lead lately left a node that was up. */
     private final Deque<Long> changes = new ArrayDeque<>();
 
     private int lastLeader = -1;
     private long beganNanos;
+    private boolean isOnProbation;
 
     void note(int leader, IntPredicate isUp, long nowNanos) {
-        if (leader != lastLeader && isUp.test(lastLeader)) {
-            changes.add(nowNanos);
+        if (leader != lastLeader) {
+            // Never two in a row, so that the lead cannot go round and round.
+            isOnProbation =
+                    isUp.test(lastLeader) && nowNanos - beganNanos >= shortest().toNanos();
+            beganNanos = nowNanos;
+            if (isUp.test(lastLeader)) {
+                changes.add(nowNanos);
+            }
         }
-        beganNanos = leader == lastLeader ? beganNanos : nowNanos;
         lastLeader = leader;
         changes.removeIf(nanos -> nowNanos - nanos > MEMORY.toNanos());
     }
 
-    /** From then on, the last leader that was noted may lose the lead for a brief trouble. */
-    long protectedUntilNanos() {
-        return beganNanos + shortest().toNanos();
+    /** Of the last leader that was noted. */
+    Protection protection() {
+        return new Protection(
+                beganNanos + (isOnProbation ? PROBATION.toNanos() : 0),
+                beganNanos + shortest().toNanos());
     }
 
     Duration shortest() {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,10 +37,53 @@ public final class SlowLeaders {
     /** A leader that has been complained of for so long has had its chance to hand over. */
     private static final long TIME_TO_YIELD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long MUTE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** What this voter makes of a leader just now. Any thread may ask, and it does not block. */
+    interface Verdict {
+        Verdict NONE = new Verdict() {};
+
+        /** It should be replaced, though it may go on sending. */
+        default boolean isUnfit(int leader) {
+            return false;
+        }
+
+        /** Not even its network thread answers, so more than its disk or its log has stalled. */
+        default boolean isMute(int leader) {
+            return false;
+        }
+    }
+
+    private final class OfFollower implements Verdict {
+        private final int judged;
+        private final Reigns.Protection protection;
+        private final boolean hasNotYielded;
+
+        OfFollower(int judged, Reigns.Protection protection, boolean hasNotYielded) {
+            this.judged = judged;
+            this.protection = protection;
+            this.hasNotYielded = hasNotYielded;
+        }
+
+        @Override
+        public boolean isUnfit(int leader) {
+            ClusterHealth health = liveness.health();
+            boolean isProtected = leader != judged || protection.covers(System.nanoTime());
+            return !health.isImpaired(self)
+                    && (health.staysImpaired(leader) || (!isProtected && (hasNotYielded || health.isImpaired(leader))));
+        }
+
+        @Override
+        public boolean isMute(int leader) {
+            return unansweredSince.get(leader) instanceof Long since && System.nanoTime() - since > MUTE_NANOS;
+        }
+    }
+
     private final int self;
     private final Voter voter;
     private final Liveness liveness;
     private final Map<Integer, Deque<Long>> roundTrips = new HashMap<>();
+    private final Map<Integer, Long> unansweredSince = new ConcurrentHashMap<>();
     private final Reigns reigns = new Reigns();
     private long settledNanos = System.nanoTime();
 
@@ -60,7 +104,7 @@ public final class SlowLeaders {
         int leader = liveness.lastLeader();
         reigns.note(leader, liveness::isUp, System.nanoTime());
         if (run.leads()) {
-            run.isUnfitToLead = _ -> false;
+            run.leaderVerdict = Verdict.NONE;
             yieldIfAsked(run);
             return;
         }
@@ -70,13 +114,7 @@ public final class SlowLeaders {
             contentNanos = settledNanos;
         }
         boolean hasNotYielded = settledNanos - contentNanos > TIME_TO_YIELD_NANOS;
-        long protectedUntilNanos = reigns.protectedUntilNanos();
-        run.isUnfitToLead = node -> {
-            ClusterHealth health = liveness.health();
-            boolean isProtected = node != leader || protectedUntilNanos - System.nanoTime() > 0;
-            return !health.isImpaired(self)
-                    && (health.staysImpaired(node) || (!isProtected && (hasNotYielded || health.isImpaired(node))));
-        };
+        run.leaderVerdict = new OfFollower(leader, reigns.protection(), hasNotYielded);
     }
 
     private boolean complainsOf(RaftRun run, int leader) {
@@ -115,7 +153,8 @@ public final class SlowLeaders {
         ClusterHealth health = liveness.health();
         Duration reign = Duration.ofNanos(System.nanoTime() - settledNanos);
         boolean mayYield = reign.compareTo(reigns.shortest()) > 0;
-        if (health.staysImpaired(self) || (health.isImpaired(self) && mayYield)) {
+        if (health.staysImpaired(self)
+                || (health.isImpaired(self) && !reigns.protection().covers(System.nanoTime()))) {
             yieldToOneOf(run, run.groups().getFirst().keySet(), "is impaired");
         } else if (complainers.size() >= COMPLAINTS && mayYield) {
             yieldToOneOf(run, complainers, "is found slow by voters " + complainers);
@@ -138,7 +177,13 @@ public final class SlowLeaders {
 
     private void time(int node) {
         long began = System.nanoTime();
-        liveness.ping(node).whenComplete((_, _) -> record(node, System.nanoTime() - began));
+        unansweredSince.putIfAbsent(node, began);
+        liveness.ping(node).whenComplete((_, failure) -> {
+            if (failure == null) {
+                unansweredSince.remove(node);
+            }
+            record(node, System.nanoTime() - began);
+        });
     }
 
     private synchronized void record(int node, long nanos) {

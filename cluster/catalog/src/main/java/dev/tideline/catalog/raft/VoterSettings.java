@@ -30,13 +30,16 @@ public record VoterSettings(
         int snapshotEvery,
         Duration cutLogEvery) {
 
+    /** For a leader that answers no ping either, in a cluster of any size. */
+    static final Duration SHORTEST_SILENCE = Duration.ofSeconds(1);
+
     boolean isAlone() {
         return founders.size() == 1;
     }
 
     /** How long a leader may be silent. When hundreds of nodes load at once, the voters are loading too, and a sync can take seconds. */
     static Duration leaderSilence(int seeds) {
-        return Duration.ofSeconds(new Tree(List.of(0, 1, 2, 3, 4), seeds).hasFarNodes() ? 3 : 1);
+        return SHORTEST_SILENCE.multipliedBy(new Tree(List.of(0, 1, 2, 3, 4), seeds).hasFarNodes() ? 3 : 1);
     }
 
     RaftProperties ratis(Path storage) {

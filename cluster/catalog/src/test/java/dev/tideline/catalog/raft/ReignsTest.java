@@ -26,6 +26,20 @@ class ReignsTest {
     }
 
     @Test
+    void anHeirThatProvesSlowAtOnceIsNotProtectedButTheNextIs() {
+        long second = Duration.ofSeconds(1).toNanos();
+        reigns.note(0, node -> node >= 0, 0);
+        assertThat(reigns.protection().covers(second)).isTrue();
+
+        reigns.note(1, _ -> true, 60 * second);
+        assertThat(reigns.protection().covers(61 * second)).isFalse();
+        assertThat(reigns.protection().covers(63 * second)).isTrue();
+
+        reigns.note(2, _ -> true, 61 * second);
+        assertThat(reigns.protection().covers(61 * second)).isTrue();
+    }
+
+    @Test
     void leadersThatDiedDoNotCount() {
         for (int leader = 0; leader < 5; leader++) {
             reigns.note(leader, _ -> false, leader);

@@ -42,8 +42,7 @@ final class SimulatedVoters {
             this.number = number;
             this.candidacy = new Candidacy(
                     number,
-                    VoterSettings.leaderSilence(5),
-                    _ -> false,
+                    _ -> VoterSettings.leaderSilence(5),
                     leader -> leader == 0 && findsLeaderUnfit.test(number));
             take(new Candidacy.Lead(0, 1, 0), 0);
         }

@@ -46,5 +46,11 @@ public enum FaultKind {
     /** A node's messages of over 1,400 bytes are lost both ways, and smaller ones pass. */
     LOST_PACKETS,
     /** Three voters stand still for a moment, twice. Then the leader and another voter are stopped. */
-    HICCUPS
+    HICCUPS,
+    /** The leader and another voter run for 5 ms in every 100, and must lose the lead. */
+    SLOW_LEADER,
+    /** One voter is stopped, and the leader loses its links to all but one of the others. */
+    HALF_CUT_LEADER,
+    /** A node hears nothing and is not heard, though it runs on. */
+    CUT_OFF
 }

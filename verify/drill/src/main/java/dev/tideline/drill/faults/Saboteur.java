@@ -144,7 +144,8 @@ public final class Saboteur {
             case FLURRY, RESTART_ALL, LATE_HOLDER, TORN_WRITES, FOREIGN_DISKS, PAUSED_COMMITTER -> cluster.inService();
             case FORMER_VOTERS -> lateStarters.makeUpNineNodes();
             case LOSE_TWO, RESHAPE -> victims(2);
-            case CUT_LINKS, LOST_PACKETS -> victims(1);
+            case CUT_LINKS, LOST_PACKETS, CUT_OFF -> victims(1);
+            case SLOW_LEADER, HALF_CUT_LEADER -> leaderAndVoter();
             case HICCUPS -> leaderAndVoterAfterStalls();
             default -> victims(random.nextInt(4) == 0 ? 1 : 2);
         };
@@ -165,6 +166,9 @@ public final class Saboteur {
             case BLACKOUT, HICCUPS -> pause(nodes, HOLD);
             case CUT_LINKS -> cut(nodes.getFirst(), 3, 0);
             case LOST_PACKETS -> cut(nodes.getFirst(), Integer.MAX_VALUE, 1401);
+            case CUT_OFF -> cut(nodes.getFirst(), Integer.MAX_VALUE, 0);
+            case SLOW_LEADER -> slowLeader(nodes);
+            case HALF_CUT_LEADER -> halfCut(nodes.getFirst(), nodes.getLast());
             case AMBUSH -> ambush(nodes);
             case FLURRY -> flurry();
             case RESTART_ALL -> cluster.kill(nodes);
@@ -230,11 +234,42 @@ public final class Saboteur {
             long end = recorder.now();
             recorder.add(new Event.Fault("STALL", stalling, Demand.STAY_CORRECT, start, end, end, ""));
         }
+        return leaderAndVoter();
+    }
+
+    private List<Integer> leaderAndVoter() {
+        int gateway = cluster.inService().getFirst();
         Set<Integer> leader = observer.nodesWhere(gateway, "leader");
         return observer.nodesWhere(gateway, "voter").stream()
                 .sorted(Comparator.comparing(node -> !leader.contains(node)))
                 .limit(2)
                 .toList();
+    }
+
+    private void slowLeader(List<Integer> nodes) throws InterruptedException {
+        int witness = cluster.inService().stream()
+                .filter(node -> !nodes.contains(node))
+                .findFirst()
+                .orElseThrow();
+        try (var _ = new Throttle(processes(nodes))) {
+            Thread.sleep(HOLD);
+            if (observer.nodesWhere(witness, "leader").stream().anyMatch(nodes::contains)) {
+                throw new IllegalStateException("One of the slow nodes " + nodes + " still leads");
+            }
+        }
+    }
+
+    private void halfCut(int leader, int paused) throws IOException, InterruptedException {
+        List<Integer> lostVoters = observer.nodesWhere(leader, "voter").stream()
+                .filter(node -> node != leader && node != paused)
+                .skip(1)
+                .toList();
+        try {
+            new Links(cluster).cut(leader, lostVoters, 0);
+            pause(List.of(paused), HOLD);
+        } finally {
+            new Links(cluster).heal();
+        }
     }
 
     private void slow(List<Integer> nodes) throws InterruptedException {
