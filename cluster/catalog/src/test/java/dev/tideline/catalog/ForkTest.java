@@ -1,5 +1,10 @@
 package dev.tideline.catalog;
 
+import dev.tideline.catalog.state.Tip;
+import dev.tideline.catalog.raft.BookmarkFile;
+import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.copy.Fork;
+import dev.tideline.catalog.copy.Bookmark;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -57,6 +62,32 @@ class ForkTest {
             cluster.create(3, "meanwhile");
             cluster.create(victim, "after");
             assertThat(cluster.tables(0)).containsExactlyInAnyOrder("before", "meanwhile", "after");
+        }
+    }
+
+    /** The bookmarks are as a release would have left them whose rules gave the last entry the other verdict. */
+    @Test
+    void aReplayThatGivesAnotherCatalogStopsTheNode() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            cluster.create(0, "before");
+            cluster.stopAll();
+            for (int node = 0; node < 5; node++) {
+                Bookmark seen = new BookmarkFile(cluster.disk(node)).load();
+                Tip tip = seen.tip();
+                var other = new Tip(tip.version(), ~tip.hash(), tip.leader(), tip.position());
+                try (var file = new BookmarkFile(cluster.disk(node))) {
+                    file.follow(new LocalCatalog(new Bookmark(seen.catalog(), other, seen.voters())));
+                }
+            }
+
+            cluster.start(0, 1, 2, 3, 4);
+            await(() -> IntStream.range(0, 5)
+                    .anyMatch(node -> cluster.node(node).localCopy().fork() instanceof Fork fork
+                            && fork.explanation().contains("replays")));
+            for (int node = 0; node < 5; node++) {
+                assertThat(cluster.node(node).local().version()).isZero();
+                assertThat(cluster.disk(node).resolve("has-met-a-fork")).doesNotExist();
+            }
         }
     }
 

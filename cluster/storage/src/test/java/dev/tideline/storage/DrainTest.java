@@ -251,6 +251,52 @@ class DrainTest {
         assertThat(duty()).isEqualTo(Duty.DRAINING);
     }
 
+    /** Only the leaver has the file then, and no node that is up knows of it. */
+    @Test
+    void norWhileTheOtherHoldersHaveLostTheirDisks() {
+        cluster.catalog.apply(new Command.KeepPast()).orThrow();
+        Segment file = segments().stream()
+                .filter(segment -> segment.replicas().contains(LEAVER))
+                .findAny()
+                .orElseThrow();
+        List<Integer> others =
+                file.replicas().stream().filter(node -> node != LEAVER).toList();
+        file.replicas().forEach(cluster::stop);
+        cluster.catalog.apply(new Command.DropTable("t")).orThrow();
+        others.forEach(cluster::wipe);
+        others.forEach(cluster::start);
+        letBeatsPass(50);
+        // They must remember it.
+        others.forEach(cluster::stop);
+        others.forEach(cluster::start);
+        cluster.catalog.apply(new Command.Drain(LEAVER)).orThrow();
+
+        letBeatsPass(400);
+        assertThat(duty()).isEqualTo(Duty.DRAINING);
+
+        cluster.start(LEAVER);
+        Path name = Path.of(SegmentStore.fileName(file.id(), file.checksum()));
+        await("the leaver has passed it on", () -> othersThatHold(name) >= 3);
+    }
+
+    @Test
+    void norWhileTwoLeaversAreOffAndTheThirdHolderWasWiped() {
+        cluster.close();
+        cluster = new StorageCluster(directory.resolve("eight"), 8);
+        cluster.insert(0, cluster.create("t", 20), 0, 2000);
+        cluster.awaitSettled();
+        cluster.catalog.apply(new Command.KeepPast()).orThrow();
+        List.of(5, LEAVER, 7).forEach(cluster::stop);
+        cluster.catalog.apply(new Command.DropTable("t")).orThrow();
+        cluster.wipe(7);
+        cluster.start(7);
+        List.of(5, LEAVER)
+                .forEach(node -> cluster.catalog.apply(new Command.Drain(node)).orThrow());
+
+        letBeatsPass(400);
+        assertThat(duty()).isEqualTo(Duty.DRAINING);
+    }
+
     private long scarcePast() {
         return IntStream.range(0, LEAVER)
                 .mapToLong(node -> cluster.node(node).disks().getFirst().scarcePast())

@@ -1,5 +1,7 @@
 package dev.tideline.catalog.copy;
 
+import java.util.Map;
+import dev.tideline.catalog.state.Tip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.fence.Position;
@@ -98,6 +100,20 @@ class LocalCatalogTest {
                                 .agreesWith(imageOf(other).tip()))
                         .isTrue();
             }
+        }
+    }
+
+    @Test
+    void aCopyStopsShortOfAVersionThatItOnceSawWithAnotherHash() {
+        Tip tip = imageOf(ours.subList(0, 4)).tip();
+        var seen = new Bookmark(0, new Tip(4, ~tip.hash(), tip.leader(), tip.position()), Map.of());
+        LocalCatalog fromAPeer = copyOf(common, seen);
+        assertThat(fromAPeer.apply(deltasOf(ours, 0))).isFalse();
+        for (LocalCatalog copy : List.of(copyOf(ours, seen), fromAPeer)) {
+            assertThat(copy.version()).isEqualTo(3);
+            assertThat(copy.fork().explanation()).contains("replays");
+            assertThat(copy.fork().concernsAllAt(tip.position())).isFalse();
+            assertThat(copy.bookmark()).isEqualTo(seen);
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.tideline.acceptance.kafka;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.HashMap;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -315,7 +318,6 @@ class KafkaSourceTest {
 
     /** The three are there before the source, so its first fetch has them all. */
     @Test
-    @KnownIssue(name = "second-key-rejects-by-where-a-batch-ends", failsWith = "rejected offsets")
     void aSecondKeyRejectsWhereverABatchEnds() throws Exception {
         rig.brokers.createTopic("docks", 1);
         rig.send("docks", "{'id': 1, 'dock': 'A'}", "{'id': 2, 'dock': 'A'}", "{'id': 1, 'dock': 'B'}");
@@ -326,6 +328,52 @@ class KafkaSourceTest {
         assertThat(rig.rows("SELECT message_offset FROM dock_rejects"))
                 .as("rejected offsets")
                 .containsExactly("1");
+    }
+
+    /** All are there before the source, and the model takes them one at a time. */
+    @ParameterizedTest
+    @ValueSource(strings = {"LAST", "FIRST", "GREATEST seen"})
+    void aBacklogMeetsASecondKeyAsSingleMessagesWould(String keep) throws Exception {
+        record Berth(int dock, int seen) {}
+        String name = "berths_" + keep.length();
+        rig.brokers.createTopic(name, 1);
+        Random random = new Random(keep.length());
+        Map<Integer, Berth> model = new HashMap<>();
+        List<String> rejected = new ArrayList<>();
+        int messages = 60;
+        try (TopicWriter writer = new TopicWriter(rig.brokers.addresses(), name, Map.of())) {
+            for (int offset = 0; offset < messages; offset++) {
+                int id = random.nextInt(4);
+                Berth next = new Berth(random.nextInt(7), random.nextInt(5));
+                if (random.nextInt(5) == 0) {
+                    writer.send(0, "" + id, null);
+                    model.remove(id);
+                    continue;
+                }
+                writer.send(0, "" + id, "{\"id\": %d, \"dock\": %d, \"seen\": %d}".formatted(id, next.dock, next.seen));
+                Berth old = model.get(id);
+                if (old != null && (keep.equals("FIRST") || (!keep.equals("LAST") && next.seen < old.seen))) {
+                    continue;
+                }
+                if (model.entrySet().stream().anyMatch(row -> row.getKey() != id && row.getValue().dock == next.dock)) {
+                    rejected.add("" + offset);
+                } else {
+                    model.put(id, next);
+                }
+            }
+        }
+        rig.run("""
+                CREATE TABLE %1$s (id INT PRIMARY KEY, dock INT UNIQUE, seen INT);
+                CREATE SOURCE %1$s FROM CONNECTION kafka TOPIC '%1$s' INTO %1$s KEEP %2$s
+                    ON TOMBSTONE DELETE REJECTS INTO %1$s_rejects""".formatted(name, keep));
+        rig.awaitMessages(name, messages);
+        assertThat(rig.rows("SELECT message_offset FROM %s_rejects ORDER BY 1".formatted(name)))
+                .isNotEmpty()
+                .isEqualTo(rejected);
+        assertThat(rig.rows("SELECT concat(id, ' ', dock, ' ', seen) FROM " + name))
+                .containsExactlyInAnyOrderElementsOf(model.entrySet().stream()
+                        .map(row -> row.getKey() + " " + row.getValue().dock + " " + row.getValue().seen)
+                        .toList());
     }
 
     @Test
