@@ -8,6 +8,6 @@ In short: a leaver that was up counted as a witness, though its disk was new.
 
 **Fix.** A leaver counts as doubtful whether it is up or not.
 
-**Left.** Two leavers that are off, beside a third node that stays and has lost its disk, can still do this. That is three holders gone at once. It was not tried.
+**Left.** A node that stays and has lost its disk could still do this. That has [since been mended](wiped-holder-ends-the-drains-of-the-last-holders.md).
 
 **Test.** `DrainTest.norWhileThreeAreLeavingThoughOneOfThemIsUp`. It was not run without the fix, but the reviewer's script was.

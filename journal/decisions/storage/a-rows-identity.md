@@ -73,7 +73,7 @@ The census could take staged files too. But then every restart would have all no
 ## Costs that remain
 - A block's statement that deletes from a tiled file, or from one of an earlier release, waits for one more call. A lone statement does not. If its gateway is paused for half of `erase_within` before the commit, and the file is erased meanwhile, it now gets `58000`.
 - Rolling back to a savepoint between two large deletes of one segment makes its copy again.
-- A note still has a 32-bit checksum of each added column's default, from which a short one can be guessed.
+- A note had a 32-bit checksum of each added column's default, from which a short one could be guessed. It [now has an id](../../bugs/storage/note-gives-away-a-short-default.md).
 
 ## Wrong guesses
 - That ids take eight bytes a row, as [an earlier entry](deleting-by-masks.md#rows-that-move) says. Counted by the catalog, they take from none to four.

@@ -6,6 +6,8 @@ import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What {@code status} says of the disks of the nodes that are up. */
@@ -66,13 +68,23 @@ record DiskStatus(List<Disk> disks) {
     }
 
     List<String> troubles() {
-        return disks.stream()
+        Stream<String> broken = disks.stream()
                 .filter(disk -> !disk.works())
                 .map(disk -> "disk %s of node %s %s"
                         .formatted(
                                 disk.number(),
                                 disk.node(),
-                                disk.state().equals("failed") ? "has failed" : "is failing"))
+                                disk.state().equals("failed") ? "has failed" : "is failing"));
+        Set<String> withRoom = disks.stream()
+                .filter(disk -> disk.state().equals("ok"))
+                .map(Disk::node)
+                .collect(Collectors.toSet());
+        String full = disks.stream()
+                .filter(disk -> disk.state().equals("full") && !withRoom.contains(disk.node()))
+                .map(Disk::node)
+                .distinct()
+                .collect(Collectors.joining(", "));
+        return Stream.concat(broken, full.isEmpty() ? Stream.empty() : Stream.of("nodes with no room: " + full))
                 .toList();
     }
 }

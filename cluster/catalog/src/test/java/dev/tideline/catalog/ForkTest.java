@@ -1,18 +1,18 @@
 package dev.tideline.catalog;
 
-import dev.tideline.catalog.state.Tip;
-import dev.tideline.catalog.raft.BookmarkFile;
-import dev.tideline.catalog.copy.LocalCatalog;
-import dev.tideline.catalog.copy.Fork;
-import dev.tideline.catalog.copy.Bookmark;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.catalog.copy.Bookmark;
+import dev.tideline.catalog.copy.Fork;
+import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.raft.BookmarkFile;
 import dev.tideline.catalog.raft.Proposals;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Tip;
 import dev.tideline.columns.SqlException;
 import dev.tideline.transport.Channel;
 import java.io.IOException;

@@ -16,6 +16,7 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.Index;
+import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
@@ -397,6 +398,35 @@ class SegmentRecoveryTest {
         assertThat(cluster.node(segment.replicas().getFirst()).open(segment.id(), segment.checksum()).readAll().stream()
                         .flatMap(batch -> IntStream.range(0, batch.size()).mapToObj(batch.column(2)::get)))
                 .isEqualTo(rows.stream().map(List::getLast).toList());
+    }
+
+    @Test
+    void aColumnThatIsAddedAgainAfterTheCatalogWentBackHasItsNewDefault() {
+        long table = cluster.create("t", 1).id();
+        insert(0, 9000);
+        CatalogState before = cluster.catalog.state();
+        var pin = new Column("pin", Type.BIGINT, true);
+        change(new ObjectChange.AddColumn(table, 2, pin, Optional.of(4711L)));
+        settle();
+        copyForAnIndex(2);
+
+        goBackTo(
+                before.apply(new Command.ChangeObjects(new ObjectChange.AddColumn(table, 2, pin, Optional.of(815L))), 0)
+                        .state());
+
+        awaitWhole();
+        TableSnapshot content = cluster.content("t");
+        assertThat(content.segments().stream()
+                        .flatMap(
+                                segment -> cluster
+                                        .node(segment.replicas().getFirst())
+                                        .open(segment.id(), segment.checksum())
+                                        .readAll()
+                                        .stream())
+                        .map(batch -> OlderRows.complete(content.table(), batch))
+                        .flatMap(batch -> IntStream.range(0, batch.size()).mapToObj(batch.column(2)::get)))
+                .hasSize(9000)
+                .containsOnly(815L);
     }
 
     private void change(ObjectChange change) {

@@ -59,6 +59,7 @@ import org.slf4j.LoggerFactory;
 public final class AuditTrail {
     private static final Logger LOG = LoggerFactory.getLogger(AuditTrail.class);
     private static final Duration WRITE_EVERY = Duration.ofSeconds(5);
+    private static final Duration BETWEEN_NOTES = Duration.ofMillis(20);
     private static final int LONGEST_TEXT = 2000;
 
     /** An entry with more goes on in further rows. */
@@ -80,6 +81,7 @@ public final class AuditTrail {
     private final Storage storage;
     private final Tallies tallies;
     private final Semaphore isCrowded = new Semaphore(0);
+    private final Semaphore hasNews = new Semaphore(0);
     private final Map<List<String>, Long> httpLoginNanos = new ConcurrentHashMap<>();
 
     /** Held while a batch is written. */
@@ -98,6 +100,9 @@ public final class AuditTrail {
     private long bytes;
     private long lost;
     private long edits;
+
+    /** How many of the first that wait are in the file. Negative if that holds anything else. */
+    private int noted;
 
     AuditTrail(Catalog catalog, Storage storage, Tallies tallies) {
         this.catalog = catalog;
@@ -124,6 +129,7 @@ public final class AuditTrail {
 
     public void start(Path nodeFolder) {
         files = new UnsavedAudit(nodeFolder);
+        Thread.ofPlatform().name("audit-notes").daemon().start(this::keepNoting);
         Thread.ofPlatform().name("audit").daemon().start(() -> {
             while (true) {
                 try {
@@ -141,7 +147,52 @@ public final class AuditTrail {
         });
     }
 
-    /** From now on all that waits is on this node's disk too, since the others may stop first, and this one may be killed. Blocks. */
+    /** On a thread of its own, so that neither a statement nor a batch waits for the disk. */
+    private void keepNoting() {
+        try {
+            while (!isStopping) {
+                hasNews.acquire();
+                hasNews.drainPermits();
+                Thread.sleep(note() ? BETWEEN_NOTES : WRITE_EVERY);
+            }
+        } catch (InterruptedException _) {
+            // The process is ending.
+        }
+    }
+
+    /** Brings the file up to date, for the start after a crash. Returns whether it could. */
+    private boolean note() {
+        keeping.lock();
+        try {
+            if (!isStopping) {
+                boolean areMore;
+                List<AuditEvent> news;
+                synchronized (this) {
+                    areMore = noted >= 0;
+                    news = waiting.reversed().stream()
+                            .limit(waiting.size() - Math.max(0, noted))
+                            .toList()
+                            .reversed();
+                    noted = waiting.size();
+                }
+                requireNonNull(files).note(withoutConstants(news), areMore);
+            }
+            return true;
+        } catch (IOException | RuntimeException | OutOfMemoryError failure) {
+            LOG.warn("A crash would lose the unsaved audit entries: {}", failure.toString());
+            noteAllAgain();
+            return false;
+        } finally {
+            keeping.unlock();
+        }
+    }
+
+    private synchronized void noteAllAgain() {
+        noted = -1;
+        hasNews.release();
+    }
+
+    /** From now on all that waits is synced to this node's disk, since the others may stop first, and this one may be killed. Blocks. */
     public void keepOnDisk() {
         isStopping = true;
         keepUnsaved();
@@ -295,6 +346,13 @@ public final class AuditTrail {
         return event.withText(Statements.withoutConstants(event.text()));
     }
 
+    private static List<AuditEvent> withoutConstants(List<AuditEvent> events) {
+        Map<String, String> shapes = new HashMap<>();
+        return events.stream()
+                .map(event -> event.withText(shapes.computeIfAbsent(event.text(), Statements::withoutConstants)))
+                .toList();
+    }
+
     /** From a day up it ends at midnight, so that the rows of a whole day go at once. */
     private static long endOf(Instant start, Duration keptFor) {
         Instant end = start.plus(keptFor);
@@ -323,6 +381,9 @@ public final class AuditTrail {
             return;
         }
         waiting.add(event);
+        if (hasNews.availablePermits() == 0) {
+            hasNews.release();
+        }
         bytes += bytesOf(event);
         tallies.auditWaiting().increment();
         if (bytes > MOST_BYTES / 4 && isCrowded.availablePermits() == 0) {
@@ -335,11 +396,7 @@ public final class AuditTrail {
         synchronized (this) {
             raw = new Unsaved(List.copyOf(waiting), waiting.size(), lost, edits);
         }
-        Map<String, String> shapes = new HashMap<>();
-        List<AuditEvent> rows = new ArrayList<>();
-        for (AuditEvent event : raw.rows()) {
-            rows.add(event.withText(shapes.computeIfAbsent(event.text(), Statements::withoutConstants)));
-        }
+        List<AuditEvent> rows = new ArrayList<>(withoutConstants(raw.rows()));
         if (raw.lost() > 0) {
             rows.add(lostEvent(raw.lost(), endOf(Instant.now(), keptFor())));
         }
@@ -404,6 +461,7 @@ public final class AuditTrail {
             for (int index = 0; index < batch.waiting(); index++) {
                 bytes -= bytesOf(waiting.remove());
             }
+            noteAllAgain();
             lost -= batch.lost();
             edits++;
         }

@@ -8,7 +8,7 @@ import dev.tideline.server.kafka.KafkaMessage;
 import dev.tideline.sql.Statement;
 import java.util.List;
 
-/** The statements of a source's transaction, in the order in which they must come. {@link MessageWrites} runs them. */
+/** The statements of a source's transaction. {@link MessageWrites} runs them. */
 public sealed interface MessageStatement extends Statement.Internal {
     /** Whether an error is of the classes that values and constraints raise. */
     static boolean mayBeOfAMessage(SqlException error) {
@@ -21,7 +21,16 @@ public sealed interface MessageStatement extends Statement.Internal {
     record DeleteKeys(SourceDefinition source, MessageTarget target, List<KafkaMessage> messages)
             implements MessageStatement {}
 
-    /** For a table of rejects there is an error for each message, and otherwise none. */
-    record AddRows(SourceDefinition source, MessageTarget target, List<KafkaMessage> messages, List<String> errors)
+    /**
+     * For a table of rejects there is an error for each message, and otherwise none.
+     *
+     * @param isInTurn every row meets the table's keys, even if a later one replaces it. Its {@link DeleteKeys} then comes after it.
+     */
+    record AddRows(
+            SourceDefinition source,
+            MessageTarget target,
+            List<KafkaMessage> messages,
+            List<String> errors,
+            boolean isInTurn)
             implements MessageStatement {}
 }

@@ -9,6 +9,7 @@ import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.table.MessageTarget;
 import dev.tideline.server.kafka.BadMessages;
+import dev.tideline.server.kafka.BatchMustEnd;
 import dev.tideline.server.kafka.KafkaMessage;
 import dev.tideline.server.session.Request;
 import dev.tideline.sql.Planner;
@@ -17,8 +18,10 @@ import dev.tideline.sql.Statements;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -85,9 +88,15 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
         }
         Batch admitted = admit(
                 target, target.completing.apply(target.values().values(messages, places, add.errors()::get)), places);
-        Batch rows = target.key.isEmpty() ? admitted : survivors(target, admitted, messages);
-        target.door.addRowsUncounted(target.action, rows);
-        return rows.size();
+        if (target.key.isEmpty()) {
+            target.door.addRowsUncounted(target.action, admitted);
+            return admitted.size();
+        }
+        List<@Nullable Object> keys = keysOf(target, admitted, messages);
+        List<Batch> statements =
+                add.isInTurn() ? runs(admitted, messages, keys) : List.of(survivors(target, admitted, messages, keys));
+        statements.forEach(rows -> target.door.addRowsUncounted(target.action, rows));
+        return statements.stream().mapToLong(Batch::size).sum();
     }
 
     private static Batch admit(BoundTarget target, Batch rows, int[] places) {
@@ -113,25 +122,21 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
         }
     }
 
-    /** One row for each key, of those after its last tombstone. So a busy key costs the table no more than a quiet one. */
-    private static Batch survivors(BoundTarget target, Batch rows, List<KafkaMessage> messages) {
+    /** The primary key of each message. Null for a tombstone that deletes nothing. */
+    private static List<@Nullable Object> keysOf(BoundTarget target, Batch rows, List<KafkaMessage> messages) {
         List<Vector> ofRows = rows.columns(target.key);
         List<Vector> ofKeys = target.deletes
                 ? target.keys()
                         .keys(messages, placesOf(messages, message -> message.key() != null))
                         .columns()
                 : List.of();
-        Map<Object, Integer> kept = HashMap.newHashMap(rows.size());
+        List<@Nullable Object> keys = new ArrayList<>(messages.size());
         Map<Integer, SqlException> bad = new TreeMap<>();
         for (int place = 0, row = 0, keyed = 0; place < messages.size(); place++) {
             KafkaMessage message = messages.get(place);
             Object ofKey = target.deletes && message.key() != null ? keyOf(ofKeys, keyed++) : null;
-            if (message.value() == null) {
-                kept.remove(ofKey);
-                continue;
-            }
-            Object key = keyOf(ofRows, row);
-            if (ofKey != null && !ofKey.equals(key)) {
+            keys.add(message.value() == null ? ofKey : keyOf(ofRows, row++));
+            if (ofKey != null && !ofKey.equals(keys.getLast())) {
                 bad.put(
                         place,
                         new SqlException(
@@ -139,15 +144,55 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
                                 "its key is not the primary key of its row in %s, so no tombstone could delete that"
                                         .formatted(target.door.table().name())));
             }
-            kept.merge(key, row++, (old, next) -> replaces(target, rows, next, old) ? next : old);
         }
         if (!bad.isEmpty()) {
             throw new BadMessages(bad);
+        }
+        return keys;
+    }
+
+    /** One row for each key, of those after its last tombstone. So a busy key costs the table no more than a quiet one. */
+    private static Batch survivors(
+            BoundTarget target, Batch rows, List<KafkaMessage> messages, List<@Nullable Object> keys) {
+        Map<@Nullable Object, Integer> kept = HashMap.newHashMap(rows.size());
+        for (int place = 0, row = 0; place < messages.size(); place++) {
+            if (messages.get(place).value() == null) {
+                kept.remove(keys.get(place));
+            } else {
+                kept.merge(keys.get(place), row++, (old, next) -> replaces(target, rows, next, old) ? next : old);
+            }
         }
         return kept.size() == rows.size()
                 ? rows
                 : rows.gather(
                         kept.values().stream().mapToInt(row -> row).sorted().toArray(), kept.size());
+    }
+
+    /** All the rows in order, cut wherever a key comes again, since an upsert may meet each row only once. */
+    private static List<Batch> runs(Batch rows, List<KafkaMessage> messages, List<@Nullable Object> keys) {
+        List<Batch> runs = new ArrayList<>();
+        Set<@Nullable Object> deleted = new HashSet<>();
+        Set<@Nullable Object> ofRun = new HashSet<>();
+        int from = 0;
+        for (int place = 0, row = 0; place < messages.size(); place++) {
+            Object key = keys.get(place);
+            if (messages.get(place).value() == null) {
+                deleted.add(key);
+                continue;
+            }
+            if (deleted.contains(key)) {
+                throw new BatchMustEnd(place);
+            }
+            if (ofRun.contains(key)) {
+                runs.add(Batches.slice(rows, from, row - from));
+                from = row;
+                ofRun = new HashSet<>();
+            }
+            ofRun.add(key);
+            row++;
+        }
+        runs.add(Batches.slice(rows, from, rows.size() - from));
+        return runs;
     }
 
     private static boolean replaces(BoundTarget target, Batch rows, int next, int old) {

@@ -1,5 +1,8 @@
 package dev.tideline.server.gateway;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
 import dev.tideline.catalog.past.CheckedRecords;
 import dev.tideline.catalog.state.AuditEvent;
 import dev.tideline.columns.DurableFiles;
@@ -20,8 +23,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * The audit entries that a node had not saved when it was stopped. When all nodes stop at once, the last find no three replicas. So
- * each run of a node leaves them in a file, and the next saves them.
+ * The audit entries that a node has not saved yet. It may crash, and when all nodes stop at once, the last find no three replicas. So
+ * each run of a node has them in a file, and the next saves what is left there.
  */
 final class UnsavedAudit {
     private static final Codec<AuditEvent> EVENTS = Codec.stored(AuditEvent.class);
@@ -46,6 +49,17 @@ final class UnsavedAudit {
         } else {
             DurableFiles.createFolders(folder);
             DurableFiles.replace(own, encode(events));
+        }
+    }
+
+    /** Likewise, but it is not synced, and so outlasts only the process. */
+    void note(List<AuditEvent> events, boolean areMore) throws IOException {
+        if (!areMore) {
+            Files.deleteIfExists(own);
+        }
+        if (!events.isEmpty()) {
+            DurableFiles.createFolders(folder);
+            Files.write(own, encode(events), CREATE, APPEND);
         }
     }
 

@@ -15,6 +15,7 @@ import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.gateway.MessageStatement;
 import dev.tideline.server.kafka.BadMessages;
+import dev.tideline.server.kafka.BatchMustEnd;
 import dev.tideline.server.kafka.JsonMembers;
 import dev.tideline.server.kafka.KafkaMessage;
 import dev.tideline.server.session.Database;
@@ -83,6 +84,8 @@ final class MessageSaver {
                 commit(pending, count, good, bad.headMap(count));
                 pending.noteSaved(count);
                 return Optional.empty();
+            } catch (BatchMustEnd end) {
+                count = good[end.place()];
             } catch (BadMessages found) {
                 found.causes().forEach((index, cause) -> bad.put(good[index], cause));
             } catch (SqlException failure) {
@@ -142,18 +145,25 @@ final class MessageSaver {
         List<MessageStatement> statements = new ArrayList<>();
         statements.add(new MessageStatement.MoveOffsets(new TransactionStep.Advance(
                 source.id(), source.generation(), pending.moves(count), count, bad.size())));
-        if (definition.tombstones() == Tombstones.DELETE
-                && messages.stream().anyMatch(message -> message.value() == null)) {
-            definition.targets().stream()
-                    .filter(target -> target.keep() != MessageTarget.Keep.ALL)
-                    .forEach(target -> statements.add(new MessageStatement.DeleteKeys(definition, target, messages)));
+        boolean deletes = definition.tombstones() == Tombstones.DELETE
+                && messages.stream().anyMatch(message -> message.value() == null);
+        List<MessageStatement> rows = new ArrayList<>();
+        List<MessageStatement> lateDeletes = new ArrayList<>();
+        for (MessageTarget target : definition.targets()) {
+            // A delete that came early could free a second key for a message before it. One that comes late can only
+            // fail the
+            // batch, which is then halved.
+            boolean isInTurn = hasSecondKey(target);
+            if (deletes && target.keep() != MessageTarget.Keep.ALL) {
+                (isInTurn ? lateDeletes : statements)
+                        .add(new MessageStatement.DeleteKeys(definition, target, messages));
+            }
+            if (!messages.isEmpty()) {
+                rows.add(new MessageStatement.AddRows(definition, target, messages, List.of(), isInTurn));
+            }
         }
-        if (!messages.isEmpty()) {
-            definition
-                    .targets()
-                    .forEach(target ->
-                            statements.add(new MessageStatement.AddRows(definition, target, messages, List.of())));
-        }
+        statements.addAll(rows);
+        statements.addAll(lateDeletes);
         try (Session session = newSession()) {
             session.interruption().run(() -> {
                 for (MessageStatement statement : statements) {
@@ -167,6 +177,13 @@ final class MessageSaver {
         }
     }
 
+    private boolean hasSecondKey(MessageTarget target) {
+        return catalog.local()
+                .table(target.table())
+                .filter(content -> content.table().keys().size() > 1)
+                .isPresent();
+    }
+
     private void reject(List<KafkaMessage> all, Map<Integer, SqlException> bad, Session session) throws IOException {
         try {
             execute(
@@ -174,7 +191,8 @@ final class MessageSaver {
                             definition,
                             definition.rejects().orElseThrow(),
                             bad.keySet().stream().map(all::get).toList(),
-                            bad.values().stream().map(MessageSaver::textOf).toList()),
+                            bad.values().stream().map(MessageSaver::textOf).toList(),
+                            false),
                     session);
         } catch (BadMessages refused) {
             throw new SqlException(

@@ -7,7 +7,7 @@ import dev.tideline.catalog.fence.Position;
  * later era is then the right one. Within one era nobody can tell, so every node that hears of the fork stops.
  *
  * @param ours how far the history of the node that found the fork had got
- * @param stray the finder is left over from an earlier cluster, which concerns nobody else
+ * @param stray the finder is left over from an earlier cluster, or is at fault itself, which concerns nobody else
  */
 public record Fork(Position ours, Position theirs, boolean stray) {
     public Fork(Position ours, Position theirs) {
@@ -21,6 +21,16 @@ public record Fork(Position ours, Position theirs, boolean stray) {
     /** Another override's history is serving too. Its position says nothing, and all on the finder's side stop. */
     static Fork ofRivals(Position ours) {
         return new Fork(ours, new Position(ours.term(), -1));
+    }
+
+    /** The finder's build makes another catalog of entries that it had applied before it started. It stops alone. */
+    static Fork ofAReplay(Position ours) {
+        return new Fork(ours, new Position(ours.term(), -1), true);
+    }
+
+    /** If so, there is only one log, and a build that reads it rightly can go on from it. */
+    public boolean isOfAReplay() {
+        return equals(ofAReplay(ours));
     }
 
     /** The finder holds commits that an override gave up. */
@@ -38,6 +48,10 @@ public record Fork(Position ours, Position theirs, boolean stray) {
     }
 
     public String explanation() {
+        if (isOfAReplay()) {
+            return "this build replays the catalog's log to another result than the node had before it started, which is a bug. "
+                    + "Keep all the nodes' folders, and see docs/operate/restarts.md.";
+        }
         if (stray) {
             return "its voters now keep another catalog, founded at the same addresses. See docs/operate/restarts.md.";
         }

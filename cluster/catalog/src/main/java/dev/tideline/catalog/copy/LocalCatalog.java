@@ -66,6 +66,11 @@ public final class LocalCatalog {
         this.bookmarkAtStart = bookmarkAtStart;
     }
 
+    /** An empty copy for what comes off this node's disk, which must give what the node saw before it started. */
+    public LocalCatalog forReplay() {
+        return new LocalCatalog(bookmarkAtStart);
+    }
+
     public History history() {
         return history;
     }
@@ -239,6 +244,9 @@ public final class LocalCatalog {
                     .subList(
                             (int) (version() - deltas.after()), deltas.entries().size())) {
                 next = next.apply(Entry.CODEC.decode(entry));
+                if (!isAsBefore(next.tip())) {
+                    return false;
+                }
                 links.add(new Link(entry, next.tip(), next.isRoutine()));
                 deleted.add(next.deletions());
                 if (!next.insertions().isEmpty()) {
@@ -278,12 +286,31 @@ public final class LocalCatalog {
                 return false;
             }
             History next = history.apply(entry);
+            if (!isAsBefore(next.tip())) {
+                return false;
+            }
             remember(new Link(bytes, next.tip(), next.isRoutine()), next.deletions());
             recentInsertions.add(next.insertions(), next.state());
             history = next;
         }
         announce();
         return true;
+    }
+
+    /**
+     * One leadership logs one sequence, so the bookmark's version has another hash only if some entry has now had another verdict.
+     * That must be seen as it is made: of an earlier version a {@link dev.tideline.catalog.state.Lineage} knows only the leader.
+     */
+    private boolean isAsBefore(Tip made) {
+        Tip seen = bookmarkAtStart.tip();
+        if (made.version() != seen.version()
+                || made.leader() != seen.leader()
+                || made.leader() == 0
+                || made.hash() == seen.hash()) {
+            return true;
+        }
+        met(Fork.ofAReplay(made.position()));
+        return false;
     }
 
     /** Jumps ahead, if that history is later. False if it is neither earlier nor later, but another. */

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.raft;
 
-import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Position;
@@ -49,7 +48,7 @@ class CatalogMachine extends BaseStateMachine {
     private final Runnable onLeaderReady;
     private final LongConsumer onLabel;
     private final Consumer<Throwable> onFailure;
-    private volatile LocalCatalog target = new LocalCatalog(Bookmark.NONE);
+    private volatile LocalCatalog target;
     private volatile byte[] configuration;
     private volatile Throwable stoppedBy;
     private volatile long noSnapshotBeforeNanos = System.nanoTime();
@@ -75,6 +74,7 @@ class CatalogMachine extends BaseStateMachine {
             LongConsumer onLabel,
             Consumer<Throwable> onFailure) {
         this.shared = shared;
+        this.target = shared.forReplay();
         this.snapshots = snapshots;
         this.onLeaderReady = onLeaderReady;
         this.onLabel = onLabel;

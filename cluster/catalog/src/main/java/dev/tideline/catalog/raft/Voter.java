@@ -275,7 +275,10 @@ public final class Voter implements AutoCloseable {
                 if (isWanted()) {
                     live();
                 }
-                if (copy.fork() instanceof Fork fork && !fork.oursWasGivenUp() && !disk.hasMetFork()) {
+                if (copy.fork() instanceof Fork fork
+                        && !fork.oursWasGivenUp()
+                        && !fork.isOfAReplay()
+                        && !disk.hasMetFork()) {
                     disk.markForked();
                 }
                 pause(TICK_MILLIS);

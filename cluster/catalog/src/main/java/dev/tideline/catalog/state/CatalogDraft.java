@@ -10,7 +10,7 @@ import org.pcollections.PSortedMap;
 
 /** The next version of the catalog, while the rules of one command change it. A {@link Refusal} discards it. */
 final class CatalogDraft {
-    private static final Duration LOAD_IDS_KEPT = Duration.ofDays(8);
+    static final Duration LOAD_IDS_KEPT = Duration.ofDays(8);
 
     /** Also the id of any upload that this command makes. */
     final long version;

@@ -84,7 +84,7 @@ final class ColumnRules {
             }
         }
         for (Alteration alteration : table.alterations()) {
-            if (alteration instanceof Alteration.Added(int column, Object value)
+            if (alteration instanceof Alteration.Added(int column, Object value, long _)
                     && value == null
                     && segments.stream()
                             .anyMatch(segment -> segment.statistics().size() <= column)
@@ -224,8 +224,8 @@ final class ColumnRules {
         Object value = add.value().orElse(null);
         // Raises for a value of another type, which would otherwise fail every scan.
         Batches.constant(column.type(), value, 1);
-        return redefined(
-                table.withColumns(appended(table.columns(), column), new Alteration.Added(add.ordinal(), value)));
+        return redefined(table.withColumns(
+                appended(table.columns(), column), new Alteration.Added(add.ordinal(), value, add.id())));
     }
 
     private Directory drop(int ordinal, boolean cascade, boolean mayBeCopied, long defaultTerm) {

@@ -28,9 +28,14 @@ public sealed interface Command {
     @Since(13)
     record DrawIdentities(long table, long generation, int count) implements Command {}
 
-    /** Forgets the {@link Leftovers}: dropped columns' values, and the first parts of the commands with these ids. */
+    /**
+     * Forgets the {@link Leftovers}: dropped columns' values, and the first parts of the commands with these ids.
+     *
+     * @param termsBeforeMillis also the terms of the defaults that were dropped before then
+     */
     @Since(10)
-    record EraseLeftovers(List<String> unfinished) implements Command {}
+    record EraseLeftovers(
+            List<String> unfinished, @Since(14) long termsBeforeMillis) implements Command {}
 
     /** Saved with the table's id. */
     record CreateTable(String name, List<Column> columns, List<Integer> partitionKey, int partitions)

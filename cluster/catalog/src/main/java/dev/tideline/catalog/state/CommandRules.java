@@ -118,8 +118,9 @@ final class CommandRules {
                 draft.adopt(draft.pastRules().advance());
                 yield draft.saved(0);
             }
-            case Command.EraseLeftovers _ -> {
-                Leftovers.tablesOnceErased(draft.tables).forEach(table -> draft.tables = draft.tables.redefine(table));
+            case Command.EraseLeftovers erase -> {
+                Leftovers.tablesOnceErased(draft.tables, erase.termsBeforeMillis())
+                        .forEach(table -> draft.tables = draft.tables.redefine(table));
                 yield draft.saved(0);
             }
             case Command.TakeLock take -> new LockRules(draft).take(take);

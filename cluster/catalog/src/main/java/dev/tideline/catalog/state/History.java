@@ -142,7 +142,7 @@ public final class History {
         }
         Command command = command(parts);
         CatalogState.Step step = state.apply(command, clockOf(entry));
-        if (command instanceof Command.EraseLeftovers(List<String> ids)
+        if (command instanceof Command.EraseLeftovers(List<String> ids, long _)
                 && !step.outcome().hasRefusal()) {
             for (String id : ids.stream().filter(open::containsKey).distinct().toList()) {
                 open = open.minus(id);

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Finds users' values in the catalog that no purge removes: the value with which a dropped column was added, and the first
+ * Finds users' values in the catalog that no purge removes: a dropped column's defaults, and the first
  * parts of a large command whose sender has died. For one thread.
  */
 public final class Leftovers {
@@ -35,17 +35,24 @@ public final class Leftovers {
                         now - command.getValue() >= bound.beforePurge().toNanos())
                 .map(command -> command.getKey().id())
                 .toList();
-        return abandoned.isEmpty() && tablesOnceErased(history.state().tables).isEmpty()
+        return erasure(history.state(), abandoned);
+    }
+
+    /** A dropped default's term serves only the repeats of loads from before the drop, so it goes when their ids do. */
+    static Optional<Command> erasure(CatalogState state, List<String> abandoned) {
+        long termsBeforeMillis = Math.max(0, state.clockMillis() - CatalogDraft.LOAD_IDS_KEPT.toMillis());
+        return abandoned.isEmpty()
+                        && tablesOnceErased(state.tables, termsBeforeMillis).isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Command.EraseLeftovers(abandoned));
+                : Optional.of(new Command.EraseLeftovers(abandoned, termsBeforeMillis));
     }
 
     /** The new definitions of the tables that have anything to erase. */
-    static List<Table> tablesOnceErased(Tables tables) {
+    static List<Table> tablesOnceErased(Tables tables, long termsBeforeMillis) {
         return tables.byId().values().stream()
                 .map(StoredTable::table)
-                .filter(table -> !table.equals(table.withoutDroppedValues()))
-                .map(Table::withoutDroppedValues)
+                .filter(table -> !table.equals(table.withoutDroppedValues(termsBeforeMillis)))
+                .map(table -> table.withoutDroppedValues(termsBeforeMillis))
                 .toList();
     }
 }

@@ -6,6 +6,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Index;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** A change to schemas, owners, grants, names or columns. It goes by ids, so it means the same whatever is renamed meanwhile. */
 public sealed interface ObjectChange {
@@ -166,8 +167,18 @@ public sealed interface ObjectChange {
      *
      * @param ordinal the one that it must get, since the transaction's later files have it there
      * @param value what the rows from before have in it
+     * @param id for the table to keep. It is drawn at random, and zero only from earlier releases.
      */
-    record AddColumn(long relation, int ordinal, Column column, Optional<Object> value) implements ColumnChange {}
+    record AddColumn(
+            long relation,
+            int ordinal,
+            Column column,
+            Optional<Object> value,
+            @Since(14) long id) implements ColumnChange {
+        public AddColumn(long relation, int ordinal, Column column, Optional<Object> value) {
+            this(relation, ordinal, column, value, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
+        }
+    }
 
     /**
      * With {@code cascade}, the views that read it go too.

@@ -1,15 +1,15 @@
 package dev.tideline.catalog.copy;
 
-import java.util.Map;
-import dev.tideline.catalog.state.Tip;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
+import dev.tideline.catalog.state.Tip;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Privilege;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +42,28 @@ class ObjectRulesTest {
         assertThat(relation.privileges())
                 .filteredOn(privilege -> directory.permissionsOf(ada).has(privilege, relation))
                 .containsExactly(Privilege.INSERT);
+    }
+
+    @Test
+    void aDroppedDefaultsTermGoesWithTheLoadIdsThatNeedIt() {
+        long table = run(ADMIN, new Command.CreateTable("t", COLUMNS, List.of(), 1));
+        change(new ObjectChange.AddColumn(table, 1, new Column("pin", Type.TEXT, true), Optional.empty()));
+        change(new ObjectChange.DropColumn(table, 1, false, false, 4711));
+        long week = Duration.ofDays(7).toMillis();
+        assertThat(Leftovers.erasure(
+                        history.state().apply(new Command.Nothing(), week).state(), List.of()))
+                .isEmpty();
+
+        CatalogState later = history.state()
+                .apply(new Command.EraseLeftovers(List.of(), 0), 2 * week)
+                .state();
+        assertThat(later.table(table).orElseThrow().table().alterations().getLast())
+                .as("after the command of an earlier release")
+                .isEqualTo(new Alteration.Dropped(1, 0, false, 4711, 0));
+        CatalogState erased = later.apply(Leftovers.erasure(later, List.of()).orElseThrow(), 2 * week)
+                .state();
+        assertThat(erased.table(table).orElseThrow().table().alterations().getLast())
+                .isEqualTo(new Alteration.Dropped(1, 0, false, 0, 0));
     }
 
     @Test

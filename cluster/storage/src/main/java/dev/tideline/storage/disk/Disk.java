@@ -157,7 +157,16 @@ public final class Disk {
 
     /** What segments may still take of {@link #freeBytes}. */
     public long roomBytes() {
-        return freeBytes - Math.min(MOST_RESERVED_BYTES, totalBytes / RESERVED_PART);
+        return freeBytes - reservedBytes();
+    }
+
+    /** A purge may also take half of what is reserved, or no delete could ever make room on a full disk. */
+    public long roomForPurgesBytes() {
+        return freeBytes - reservedBytes() / 2;
+    }
+
+    private long reservedBytes() {
+        return Math.min(MOST_RESERVED_BYTES, totalBytes / RESERVED_PART);
     }
 
     /** Blocks, and so belongs in a watched call. */

@@ -135,7 +135,8 @@ final class DiskIntake {
         DurableFiles.createFolders(disk.segmentsFolder());
         disk.measure();
         long bytes = pieces.stream().mapToLong(piece -> piece.bytes().length).sum();
-        if (!shares.tryTake(upload, bytes, disk.roomBytes())) {
+        long room = pieces.stream().allMatch(FilePart::freesRoom) ? disk.roomForPurgesBytes() : disk.roomBytes();
+        if (!shares.tryTake(upload, bytes, room)) {
             throw new IOException("The disk is nearly full");
         }
         Queue<FilePart> finished = new ConcurrentLinkedQueue<>();

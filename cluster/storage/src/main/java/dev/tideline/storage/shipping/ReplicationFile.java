@@ -11,8 +11,13 @@ import java.util.function.IntPredicate;
  *
  * @param segment its replicas are the nodes that hold it already
  * @param wanted how many nodes should hold it in the end, those included
+ * @param freesRoom it replaces one with more rows, so a full disk takes it too
  */
-public record ReplicationFile(Segment segment, FileBytes bytes, int wanted, Targets targets) {
+public record ReplicationFile(Segment segment, FileBytes bytes, int wanted, Targets targets, boolean freesRoom) {
+    public ReplicationFile(Segment segment, FileBytes bytes, int wanted, Targets targets) {
+        this(segment, bytes, wanted, targets, false);
+    }
+
     /** Where a file may go. */
     public interface Targets {
         /** Up to {@code count} usable nodes to join those that hold it, the best first. */

@@ -284,7 +284,13 @@ final class ReplicationRun {
         int length = (int) Math.min(segment.bytes() - offset, mostBytes);
         try {
             byte[] bytes = file.cargo.bytes().read(offset, length);
-            return new FilePart(segment.id(), segment.checksum(), offset, bytes, offset + length == segment.bytes());
+            return new FilePart(
+                    segment.id(),
+                    segment.checksum(),
+                    offset,
+                    bytes,
+                    offset + length == segment.bytes(),
+                    file.cargo.freesRoom());
         } catch (IOException failure) {
             LOG.debug("Segment {} could not be read for copying: {}", segment.id(), failure.getMessage());
             file.done = true;

@@ -17,8 +17,9 @@ import java.util.zip.CRC32C;
 /**
  * Notes of rewrites that were made together, and how their table had been altered by then.
  *
+ * @param alterations with nothing from which a default could be guessed. Before revision 14, added columns have no id, and a value or its checksum.
  * @param types of each alteration's column
- * @param hasChecksums in place of the values with which columns were added. Notes from before revision 10 have the values.
+ * @param hasChecksums false only of notes from before revision 10, which have the values
  */
 record TableNotes(
         long table,
@@ -28,10 +29,13 @@ record TableNotes(
         @Since(10) boolean hasChecksums) {
     private static final Codec<Alteration.Added> ADDED = Codec.of(Alteration.Added.class);
 
+    /** The id of any column that an earlier release added. A catalog that goes back can get no other such column in its place. */
+    private static final long EARLIER_COLUMN = -1;
+
     static TableNotes of(Table table, List<RewriteNote> notes) {
         return new TableNotes(
                 table.id(),
-                withChecksums(table.alterations()),
+                table.alterations().stream().map(TableNotes::withoutDefault).toList(),
                 table.alterations().stream()
                         .map(change -> table.column(change.column()).type())
                         .toList(),
@@ -89,7 +93,7 @@ record TableNotes(
 
     private List<Alteration> givenUp(Table now) {
         List<Alteration> then = withoutValues().alterations();
-        List<Alteration> present = withChecksums(now.alterations());
+        List<Alteration> present = now.alterations();
         // Either side may have erased these columns' values.
         Set<Integer> dropped = new HashSet<>(Alteration.droppedColumns(then));
         dropped.addAll(Alteration.droppedColumns(present));
@@ -106,10 +110,25 @@ record TableNotes(
         return then.subList(shared, then.size());
     }
 
-    private static boolean areAlike(Alteration one, Alteration other, Set<Integer> dropped) {
-        return (one instanceof Alteration.Added && other instanceof Alteration.Added && dropped.contains(one.column()))
-                ? one.column() == other.column()
-                : one.equals(other);
+    private static boolean areAlike(Alteration noted, Alteration present, Set<Integer> dropped) {
+        if (noted instanceof Alteration.Added then && present instanceof Alteration.Added now) {
+            return then.id() != 0
+                    ? then.equals(withoutDefault(now))
+                    : now.id() == 0
+                            && (dropped.contains(then.column())
+                                    ? then.column() == now.column()
+                                    : then.equals(withChecksum(now)));
+        }
+        return withoutDefault(noted).equals(withoutDefault(present));
+    }
+
+    private static Alteration withoutDefault(Alteration change) {
+        return switch (change) {
+            case Alteration.Added added ->
+                new Alteration.Added(added.column(), null, added.id() == 0 ? EARLIER_COLUMN : added.id());
+            case Alteration.Dropped drop -> drop.withoutTerm();
+            case Alteration.Widened _ -> change;
+        };
     }
 
     private static List<Alteration> withChecksums(List<Alteration> alterations) {

@@ -1,6 +1,7 @@
 package dev.tideline.storage.upkeep;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.wire.Codec;
@@ -11,6 +12,7 @@ import dev.tideline.storage.upkeep.RetiredFiles.Retired;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,7 +37,7 @@ final class RetiredCalls {
 
     record SendCopies(List<Name> names) implements Request {}
 
-    /** The answer has one byte if so, and else none. */
+    /** If so the answer is {@link RetiredFiles#knownSince}, and else it is empty. */
     record CanDoWithout(int leaver, long version) implements Request {}
 
     record Held(List<Name> names, long horizon, long oldestAllowed) {}
@@ -108,24 +110,35 @@ final class RetiredCalls {
         return new Census(holders, silent, horizon, oldestAllowed);
     }
 
-    /** Whether every node that is up says so. If all of a file's holders may be down, or leaving and wiped, none can, until that past is over. Blocks. */
+    /**
+     * Whether every node that is up says so, and every file of the kept past has a holder among them that can speak for it. One that
+     * is down cannot, nor can one that has lost files, or is leaving and may be wiped. Blocks.
+     */
     boolean canAllDoWithout(int leaver, long version) {
-        long doubtful = catalog.local().members().stream()
-                .filter(member -> member.duty() == Member.Duty.DRAINING
-                        || (member.duty() != Member.Duty.DRAINED && !peers.isUp(member.number())))
-                .count();
-        if (doubtful >= catalog.copies()
-                && !KeptPast.window(catalog.local()).isZero()
-                && pins.horizonOfThoseHeard() < version) {
-            return false;
-        }
+        CatalogState state = catalog.local();
         byte[] request = REQUESTS.encode(new CanDoWithout(leaver, version));
-        List<CompletableFuture<Boolean>> replies = catalog.local().members().stream()
+        Map<Integer, CompletableFuture<byte[]>> replies = new HashMap<>();
+        state.members().stream()
                 .map(Member::number)
                 .filter(peers::isUp)
-                .map(node -> calls.call(node, request, TIMEOUT).handle((reply, _) -> reply != null && reply.length > 0))
-                .toList();
-        return replies.stream().allMatch(CompletableFuture::join);
+                .forEach(node ->
+                        replies.put(node, calls.call(node, request, TIMEOUT).exceptionally(_ -> new byte[0])));
+        if (replies.values().stream().anyMatch(reply -> reply.join().length == 0)) {
+            return false;
+        }
+        long horizon = pins.horizonOfThoseHeard();
+        long unheard = state.members().stream()
+                .filter(member -> switch (member.duty()) {
+                    case ACTIVE ->
+                        !(replies.get(member.number()) instanceof CompletableFuture<byte[]> reply)
+                                || ByteBuffer.wrap(reply.join()).getLong() > horizon;
+                    case DRAINING -> true;
+                    case DRAINED -> false;
+                })
+                .count();
+        return unheard < catalog.copies()
+                || horizon >= version
+                || KeptPast.window(state).isZero();
     }
 
     /** Does not wait. The holder sends them to this node soon, if it can. */
@@ -143,8 +156,14 @@ final class RetiredCalls {
                 yield ANSWERS.encode(new Held(
                         held.stream().map(Retired::name).toList(), pins.horizonOfThoseHeard(), pins.oldestAllowed()));
             }
-            case CanDoWithout(int leaver, long version) ->
-                new byte[files.canDoWithout(leaver, version, pins.horizonOfThoseHeard()) ? 1 : 0];
+            case CanDoWithout(int leaver, long version) -> {
+                long horizon = pins.horizonOfThoseHeard();
+                yield files.canDoWithout(leaver, version, horizon)
+                        ? ByteBuffer.allocate(Long.BYTES)
+                                .putLong(files.knownSince(horizon))
+                                .array()
+                        : new byte[0];
+            }
             case SendCopies(List<Name> names) -> {
                 onWanted.accept(from, names);
                 yield new byte[0];

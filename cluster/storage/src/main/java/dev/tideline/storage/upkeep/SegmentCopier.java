@@ -47,7 +47,10 @@ public record SegmentCopier(
      */
     public Optional<Segment> copy(Table table, Segment old, RowSet dropped, long id, double restShare)
             throws IOException, InterruptedException {
-        if (!hasRoomFor(2 * old.bytes())) {
+        // It is written twice: as scratch, and among the segments.
+        long share = old.bytes() * (old.rows() - dropped.count()) / old.rows();
+        if (!hasRoomFor(2 * old.bytes())
+                && (dropped.isEmpty() || store.disks().getFirst().roomForPurgesBytes() < 2 * share)) {
             return Optional.empty();
         }
         LargeMerge.Pause rest = resting(restShare);
@@ -113,7 +116,7 @@ public record SegmentCopier(
     }
 
     Optional<Segment> ship(Table table, Segment old, Segment made, FileBytes bytes, long upload) {
-        var file = new ReplicationFile(made, bytes, catalog.copies(), nearTo(old, table));
+        var file = new ReplicationFile(made, bytes, catalog.copies(), nearTo(old, table), made.rows() < old.rows());
         return Optional.of(replicator.ship(upload, List.of(file)).getFirst())
                 .filter(shipped -> shipped.replicas().size() >= catalog.copies());
     }

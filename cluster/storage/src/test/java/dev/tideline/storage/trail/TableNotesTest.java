@@ -12,21 +12,45 @@ import org.junit.jupiter.api.Test;
 class TableNotesTest {
     private static final Column ID = new Column("id", Type.BIGINT, true);
     private static final List<Column> BOTH = List.of(ID, new Column("pin", Type.TEXT, true));
-    private static final Table ADDED = added("secret");
-    private static final Table ERASED =
-            ADDED.withColumns(BOTH, new Alteration.Dropped(1, 0, false, 0, 0)).withoutDroppedValues();
+    private static final Table ADDED = added("secret", 77);
+    private static final Table ERASED = dropped(ADDED, 0).withoutDroppedValues();
 
     @Test
     void theyTellAddedColumnsApartWithoutTheirValues() {
         TableNotes notes = TableNotes.of(ADDED, List.of());
         assertThat(notes.toString()).doesNotContain("secret");
-        TableNotes ofRevision9 = new TableNotes(1, ADDED.alterations(), List.of(Type.TEXT), List.of(), false);
-        for (TableNotes each : List.of(notes, ofRevision9)) {
-            assertThat(each.columnsSharedWith(ADDED)).isEqualTo(2);
-            assertThat(each.columnsSharedWith(ERASED)).isEqualTo(2);
-            assertThat(each.columnsSharedWith(added("other"))).isEqualTo(1);
-            assertThat(each.erasesColumnOf(ADDED, false)).isFalse();
+        assertThat(notes.columnsSharedWith(ADDED)).isEqualTo(2);
+        assertThat(notes.columnsSharedWith(ERASED)).isEqualTo(2);
+        assertThat(notes.columnsSharedWith(added("other", 78))).isEqualTo(1);
+        assertThat(notes.columnsSharedWith(added("other", 0))).isEqualTo(1);
+        assertThat(notes.erasesColumnOf(ADDED, false)).isFalse();
+    }
+
+    @Test
+    void soTheyDoTheColumnsOfEarlierReleases() {
+        Table earlier = added("secret", 0);
+        var ofRevision9 = new TableNotes(1, earlier.alterations(), List.of(Type.TEXT), List.of(), false);
+        var ofRevision13 =
+                new TableNotes(1, List.of(new Alteration.Added(1, 3444275623L)), List.of(Type.TEXT), List.of(), true);
+        for (TableNotes each : List.of(ofRevision9, ofRevision13, TableNotes.of(earlier, List.of()))) {
+            assertThat(each.columnsSharedWith(earlier)).isEqualTo(2);
+            assertThat(each.columnsSharedWith(dropped(earlier, 0).withoutDroppedValues()))
+                    .isEqualTo(2);
+            assertThat(each.columnsSharedWith(added("other", 78))).isEqualTo(1);
+            assertThat(each.erasesColumnOf(earlier, false)).isFalse();
         }
+        assertThat(ofRevision9.columnsSharedWith(added("other", 0))).isEqualTo(1);
+        assertThat(ofRevision13.columnsSharedWith(added("other", 0))).isEqualTo(1);
+    }
+
+    @Test
+    void aNoteIsTheSameWhateverTheDefaults() {
+        for (long id : List.of(0L, 77L)) {
+            assertThat(TableNotes.of(added("4711", id), List.of()))
+                    .isEqualTo(TableNotes.of(added("0815", id), List.of()));
+        }
+        assertThat(TableNotes.of(dropped(ADDED, 4711), List.of()))
+                .isEqualTo(TableNotes.of(dropped(ADDED, 815), List.of()));
     }
 
     @Test
@@ -45,7 +69,11 @@ class TableNotesTest {
         assertThat(TableNotes.of(narrow, List.of()).columnsSharedWith(wide)).isEqualTo(2);
     }
 
-    private static Table added(String value) {
-        return new Table(1, "t", List.of(ID), List.of(), 1).withColumns(BOTH, new Alteration.Added(1, value));
+    private static Table dropped(Table table, long defaultTerm) {
+        return table.withColumns(BOTH, new Alteration.Dropped(1, 0, false, defaultTerm, 0));
+    }
+
+    private static Table added(String value, long id) {
+        return new Table(1, "t", List.of(ID), List.of(), 1).withColumns(BOTH, new Alteration.Added(1, value, id));
     }
 }

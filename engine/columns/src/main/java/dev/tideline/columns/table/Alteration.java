@@ -24,8 +24,17 @@ public sealed interface Alteration {
         return dropped;
     }
 
-    /** A new column, which has this value in every file that lacks it. */
-    record Added(int column, @Nullable Object value) implements Alteration {}
+    /**
+     * A new column, which has this value in every file that lacks it.
+     *
+     * @param id tells it from one that takes its place after the catalog has gone back. Zero if an earlier release added it.
+     */
+    record Added(
+            int column, @Nullable Object value, @Since(14) long id) implements Alteration {
+        public Added(int column, @Nullable Object value) {
+            this(column, value, 0);
+        }
+    }
 
     /** A new column of a wider type, which takes the place of another. A file that lacks it has the values in that one. */
     record Widened(int column, int from) implements Alteration {}
@@ -43,5 +52,10 @@ public sealed interface Alteration {
             @Since(11) long defaultTerm,
             /* The column that takes its place among those that users see, or zero. */ @Since(13)
             int successor)
-            implements Alteration {}
+            implements Alteration {
+        /** A default can be worked out from its term. */
+        public Dropped withoutTerm() {
+            return new Dropped(column, atMillis, mayBeCopied, 0, successor);
+        }
+    }
 }

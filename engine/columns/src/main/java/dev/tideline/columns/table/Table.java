@@ -89,14 +89,25 @@ public record Table(
 
     /** Without the values that older rows have in added columns which have been dropped. */
     public Table withoutDroppedValues() {
+        return withoutDroppedValues(0);
+    }
+
+    /** Nor the terms of the defaults that were dropped before that time. */
+    public Table withoutDroppedValues(long termsBeforeMillis) {
         Set<Integer> dropped = Alteration.droppedColumns(alterations);
         return with(
                 name,
                 columns,
                 alterations.stream()
-                        .map(change -> change instanceof Alteration.Added && dropped.contains(change.column())
-                                ? new Alteration.Added(change.column(), null)
-                                : change)
+                        .map(change -> switch (change) {
+                            case Alteration.Added added ->
+                                dropped.contains(added.column())
+                                        ? new Alteration.Added(added.column(), null, added.id())
+                                        : change;
+                            case Alteration.Dropped drop ->
+                                drop.atMillis() < termsBeforeMillis ? drop.withoutTerm() : change;
+                            case Alteration.Widened _ -> change;
+                        })
                         .toList());
     }
 

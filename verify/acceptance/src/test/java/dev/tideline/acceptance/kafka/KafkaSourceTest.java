@@ -1,14 +1,10 @@
 package dev.tideline.acceptance.kafka;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HashMap;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.broker.TopicWriter;
 import java.io.IOException;
@@ -17,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -33,6 +30,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What sources do with a real broker. Each test has topics and tables of its own. */
 class KafkaSourceTest {

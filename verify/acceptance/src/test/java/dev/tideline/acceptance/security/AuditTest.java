@@ -5,18 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.LocalCluster;
 import dev.tideline.cli.client.Connections;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -191,6 +195,59 @@ class AuditTest {
                 pause();
             }
             assertThat(cluster.query(0, entries)).as("round %d", round).hasSize(1);
+        }
+    }
+
+    /** The others are away, so the entry cannot have been saved before the crash. */
+    @Test
+    void aCrashLosesNoEntryThatWaitedToBeSaved() throws SQLException, IOException {
+        crashAfterAQueryNamed("before_the_crash");
+        cluster.restart();
+        await("SELECT 1 FROM system.audit WHERE text = 'SELECT (TABLE pay), ? AS before_the_crash'");
+    }
+
+    @Test
+    @KnownIssue(name = "crash-loses-the-last-audit-entries", failsWith = "entries of the lost node")
+    void norDoesTheLossOfItsFile() throws SQLException, IOException {
+        for (Path file : crashAfterAQueryNamed("before_the_loss")) {
+            Files.delete(file);
+        }
+        cluster.restart();
+        cluster.query(4, "SELECT 1 AS after_the_loss");
+        await("SELECT 1 FROM system.audit WHERE text LIKE '%AS after_the_loss'");
+        assertThat(cluster.query(0, "SELECT 1 FROM system.audit WHERE text LIKE '%AS before_the_loss'"))
+                .as("entries of the lost node")
+                .isNotEmpty();
+    }
+
+    /** Gives the files that have its entry. */
+    private static List<Path> crashAfterAQueryNamed(String name) throws SQLException, IOException {
+        File unsaved = cluster.local().dataDirectory(4).resolve("unsaved-audit").toFile();
+        List<Path> holding = new ArrayList<>();
+        try (Connection last = cluster.connect(4)) {
+            cluster.kill(0, 1, 2);
+            execute(last, "SET statement_timeout = '200ms'");
+            assertFails("57014", () -> TestCluster.query(last, "SELECT (TABLE pay), 'hunter9' AS " + name));
+            while (holding.isEmpty()) {
+                pause();
+                for (File file : Objects.requireNonNullElse(unsaved.listFiles(), new File[0])) {
+                    String content = contentOf(file.toPath());
+                    assertThat(content).doesNotContain("hunter9");
+                    if (content.contains(name)) {
+                        holding.add(file.toPath());
+                    }
+                }
+            }
+            cluster.kill(4);
+        }
+        return holding;
+    }
+
+    private static String contentOf(Path file) throws IOException {
+        try {
+            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        } catch (NoSuchFileException _) {
+            return "";
         }
     }
 

@@ -1,0 +1,155 @@
+package dev.tideline.storage.upkeep;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.KeptPast;
+import dev.tideline.columns.DurableFiles;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.disk.Disk;
+import dev.tideline.storage.disk.SegmentStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Remembers when this node last lost files. Only its holders know of a retired file, so a node that has lost one cannot say
+ * which. Each disk has a note, and one that has none may be new in place of another. Thread-safe.
+ */
+public final class LastLoss {
+    /** The loss has not been made up for yet, or nothing is known. */
+    static final long OPEN = Long.MAX_VALUE;
+
+    private static final int BEATS_BETWEEN_SEARCHES = 20;
+
+    private record Noted(int listings, long version) {}
+
+    private final Catalog catalog;
+    private final PeerHealth peers;
+    private final SegmentStore store;
+    private final Map<Disk, Noted> notes = new ConcurrentHashMap<>();
+    private final AtomicLong unnotedLosses = new AtomicLong();
+
+    /** Guarded by this. */
+    private long searchAtBeat;
+
+    public LastLoss(Catalog catalog, PeerHealth peers, SegmentStore store) {
+        this.catalog = catalog;
+        this.peers = peers;
+        this.store = store;
+    }
+
+    /** No file that was retired after this version has lost a copy here without getting another. It never waits. */
+    long madeUpForAt() {
+        return unnotedLosses.get() > 0
+                ? OPEN
+                : store.disks().stream()
+                        .mapToLong(disk -> disk.hasFailed() || !isRead(disk) ? OPEN : versionOf(disk))
+                        .reduce(0, Math::max);
+    }
+
+    /** Call before the catalog is told of a lost copy. An old disk has an old note, and shows itself only so. */
+    void begin() {
+        unnotedLosses.incrementAndGet();
+        noteLosses();
+    }
+
+    /** Call only when the catalog has been told of all that this node is known to lack. */
+    synchronized void tend() {
+        noteLosses();
+        for (Disk disk : store.disks()) {
+            if (!disk.isDoubted() && !isRead(disk)) {
+                read(disk);
+            }
+        }
+        if (store.disks().stream().noneMatch(this::isOpen) || peers.beats() < searchAtBeat) {
+            return;
+        }
+        searchAtBeat = peers.beats() + BEATS_BETWEEN_SEARCHES;
+        CatalogState state = catalog.local();
+        // A segment that is retired while it is short of copies would count on this node still.
+        if (KeptPast.window(state).isZero()
+                || state.snapshot().tables().values().stream()
+                        .flatMap(TableSnapshot::pages)
+                        .noneMatch(this::isShort)) {
+            store.disks().stream().filter(this::isOpen).forEach(disk -> write(disk, state.version()));
+        }
+    }
+
+    private synchronized void noteLosses() {
+        long losses = unnotedLosses.get();
+        if (losses > 0
+                && store.disks().stream()
+                        .filter(disk -> !disk.isDoubted())
+                        .anyMatch(disk -> isOpen(disk) || write(disk, OPEN))) {
+            unnotedLosses.addAndGet(-losses);
+        }
+    }
+
+    private boolean isShort(SegmentPage page) {
+        return page.isTogether()
+                ? page.holders().size() < catalog.copies()
+                : page.segments().stream()
+                        .anyMatch(segment -> segment.replicas().size() < catalog.copies());
+    }
+
+    private boolean isRead(Disk disk) {
+        return notes.get(disk) instanceof Noted noted && noted.listings() == disk.listings();
+    }
+
+    private boolean isOpen(Disk disk) {
+        return !disk.isDoubted() && isRead(disk) && versionOf(disk) == OPEN;
+    }
+
+    private long versionOf(Disk disk) {
+        return notes.get(disk) instanceof Noted noted ? noted.version() : OPEN;
+    }
+
+    private void read(Disk disk) {
+        int listings = disk.listings();
+        long version;
+        try {
+            var fields =
+                    ByteBuffer.wrap(Arrays.copyOf(disk.change(() -> Files.readAllBytes(fileOf(disk))), 2 * Long.BYTES));
+            version = fields.getLong();
+            // A later one is from a history that has been given up.
+            if (fields.getLong() != ~version || version > catalog.local().version()) {
+                version = OPEN;
+            }
+        } catch (IOException _) {
+            version = OPEN;
+        }
+        notes.put(disk, new Noted(listings, version));
+    }
+
+    private boolean write(Disk disk, long version) {
+        int listings = disk.listings();
+        try {
+            disk.change(() -> {
+                DurableFiles.createFolders(disk.folder());
+                DurableFiles.replace(
+                        fileOf(disk),
+                        ByteBuffer.allocate(2 * Long.BYTES)
+                                .putLong(version)
+                                .putLong(~version)
+                                .array());
+                return version;
+            });
+            notes.put(disk, new Noted(listings, version));
+            return true;
+        } catch (IOException _) {
+            // The disk may be full. The loss stays open, and this is tried again.
+            return false;
+        }
+    }
+
+    private static Path fileOf(Disk disk) {
+        return disk.folder().resolve("last-loss");
+    }
+}
