@@ -7,6 +7,7 @@ import dev.tideline.catalog.state.Deletion;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
+import dev.tideline.transport.ShortTurns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,7 +41,11 @@ public final class LocalCatalog {
     private record Mark(long version, long insertions) {}
 
     /** An entry, and the version that it made. */
-    private record Link(byte[] entry, Tip tip, boolean isRoutine) {}
+    private record Link(byte[] entry, Tip tip, boolean isRoutine, boolean keptDefinitions) {
+        Link(byte[] entry, History made) {
+            this(entry, made.tip(), made.isRoutine(), made.keptDefinitions());
+        }
+    }
 
     /** By the version that each made, with no gaps. */
     private final ConcurrentSkipListMap<Long, Link> tail = new ConcurrentSkipListMap<>();
@@ -59,6 +64,7 @@ public final class LocalCatalog {
     private volatile History history = History.EMPTY;
     private volatile long eraOfLeader;
     private volatile long lastPressing;
+    private volatile long lastDefinition;
     private long tailBytes;
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
 
@@ -86,6 +92,11 @@ public final class LocalCatalog {
     /** The latest version that was not made by a {@linkplain History#isRoutine routine} entry. */
     long lastPressing() {
         return lastPressing;
+    }
+
+    /** No version after this one, up to any that has been seen here, has changed a definition, a user or a lock. */
+    long lastDefinition() {
+        return lastDefinition;
     }
 
     public RecentDeletions recentDeletions() {
@@ -243,11 +254,12 @@ public final class LocalCatalog {
             for (byte[] entry : deltas.entries()
                     .subList(
                             (int) (version() - deltas.after()), deltas.entries().size())) {
+                ShortTurns.giveWay();
                 next = next.apply(Entry.CODEC.decode(entry));
                 if (!isAsBefore(next.tip())) {
                     return false;
                 }
-                links.add(new Link(entry, next.tip(), next.isRoutine()));
+                links.add(new Link(entry, next));
                 deleted.add(next.deletions());
                 if (!next.insertions().isEmpty()) {
                     inserting.add(next);
@@ -275,6 +287,7 @@ public final class LocalCatalog {
 
     /** Takes an entry from this node's own Raft log, unless a peer brought it first. False if the peer brought another. */
     public boolean applyLogged(long version, byte[] bytes) {
+        ShortTurns.giveWay();
         Entry entry = Entry.CODEC.decode(bytes);
         synchronized (this) {
             if (version <= version()) {
@@ -289,7 +302,7 @@ public final class LocalCatalog {
             if (!isAsBefore(next.tip())) {
                 return false;
             }
-            remember(new Link(bytes, next.tip(), next.isRoutine()), next.deletions());
+            remember(new Link(bytes, next), next.deletions());
             recentInsertions.add(next.insertions(), next.state());
             history = next;
         }
@@ -338,6 +351,7 @@ public final class LocalCatalog {
             }
             replaceTail(lastLinks);
             lastPressing = other.version();
+            lastDefinition = other.version();
             history = other;
         }
         announce();
@@ -423,6 +437,9 @@ public final class LocalCatalog {
         long version = link.tip().version();
         if (!link.isRoutine()) {
             lastPressing = version;
+        }
+        if (!link.keptDefinitions()) {
+            lastDefinition = version;
         }
         recentDeletions.add(version, deleted);
         tail.put(version, link);
