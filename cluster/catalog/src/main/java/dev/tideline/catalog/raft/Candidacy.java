@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,8 @@ final class Candidacy {
     private static final long LONGEST_STEP_NANOS = Duration.ofMillis(250).toNanos();
 
     private final int self;
-    private final IntFunction<Duration> silence;
+    private final long silenceNanos;
+    private final IntToDoubleFunction patience;
     private final IntPredicate isUnfit;
     private final Map<Integer, Answer> answers = new HashMap<>();
 
@@ -71,11 +72,12 @@ final class Candidacy {
     private long quietNanos;
     private long poll;
 
-    /** @param silence how long that leader may be silent, as things stand */
-    Candidacy(int self, IntFunction<Duration> silence, IntPredicate isUnfit) {
+    /** @param patience the share of that silence which a leader is allowed, by what else is known of it */
+    Candidacy(int self, Duration silence, IntToDoubleFunction patience, IntPredicate isUnfit) {
         this.isUnfit = isUnfit;
         this.self = self;
-        this.silence = silence;
+        this.silenceNanos = silence.toNanos();
+        this.patience = patience;
     }
 
     /** So much time has passed, and Raft now has this role. */
@@ -210,7 +212,9 @@ final class Candidacy {
         if (electionsSinceLeader > 0) {
             return quietNanos >= FIRST_ELECTION_NANOS << Math.min(electionsSinceLeader - 1, MOST_DOUBLINGS);
         }
-        return leader < 0 || quietNanos >= silence.apply(leader).toNanos() || (leader != self && isUnfit.test(leader));
+        return leader < 0
+                || quietNanos >= silenceNanos * patience.applyAsDouble(leader)
+                || (leader != self && isUnfit.test(leader));
     }
 
     private void restart() {

@@ -99,11 +99,14 @@ final class RaftRun implements AutoCloseable {
         this.pace = new MajorityPace(this, self);
         this.candidacy = new Candidacy(
                 self,
+                silence,
                 leader -> {
                     if (leader != self && transport.wasRefusedBy(leader, Voter.CHANNEL)) {
-                        return Duration.ZERO;
+                        return 0;
                     }
-                    return leaderVerdict.isMute(leader) ? VoterSettings.SHORTEST_SILENCE : silence;
+                    return leaderVerdict.isMute(leader)
+                            ? (double) VoterSettings.SHORTEST_SILENCE.toNanos() / silence.toNanos()
+                            : 1;
                 },
                 leader -> leaderVerdict.isUnfit(leader));
         this.leaderWatch =

@@ -42,7 +42,8 @@ final class SimulatedVoters {
             this.number = number;
             this.candidacy = new Candidacy(
                     number,
-                    _ -> VoterSettings.leaderSilence(5),
+                    VoterSettings.leaderSilence(5),
+                    _ -> 1,
                     leader -> leader == 0 && findsLeaderUnfit.test(number));
             take(new Candidacy.Lead(0, 1, 0), 0);
         }
