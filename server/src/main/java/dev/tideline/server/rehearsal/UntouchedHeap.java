@@ -28,11 +28,12 @@ final class UntouchedHeap {
     private static final Pattern ANONYMOUS_MAPPING =
             Pattern.compile("(?m)^(\\p{XDigit}+)-(\\p{XDigit}+) rw-p 0+ 00:00 0 *$");
 
+    private final long heapBytes;
     private long next;
     private long end;
 
     UntouchedHeap() {
-        long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+        heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("MaxHeapSize")
                 .getValue());
         startOfHeap(read("/proc/self/maps"), heapBytes).ifPresent(start -> {
@@ -65,11 +66,16 @@ final class UntouchedHeap {
         return true;
     }
 
-    /** Idle nodes must not fill a laptop. A container's limit shows as a smaller total, and what is free beyond it does not count. */
-    private static boolean hasMemoryToSpare() {
+    /** Idle nodes must not fill a laptop, but one that was given most of its machine has that to itself. */
+    static long maxBytesInUse(long limitBytes, long heapBytes) {
+        return Math.clamp(heapBytes + limitBytes / 8, limitBytes / 2, limitBytes - limitBytes / 8);
+    }
+
+    /** A container's limit shows as a smaller total, and what is free beyond it does not count. */
+    private boolean hasMemoryToSpare() {
         long limitBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return machineBytes("MemTotal") - machineBytes("MemAvailable") < limitBytes / 2;
+        return machineBytes("MemTotal") - machineBytes("MemAvailable") < maxBytesInUse(limitBytes, heapBytes);
     }
 
     private static long machineBytes(String name) {

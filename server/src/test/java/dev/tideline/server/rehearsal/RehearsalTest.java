@@ -40,6 +40,13 @@ class RehearsalTest {
     private final SpareTime spare = new SpareTime(machine, 1);
 
     @Test
+    void onlyANodeThatWasGivenMostOfItsMachineFillsOverHalfOfIt() {
+        assertThat(UntouchedHeap.maxBytesInUse(16_000, 1700)).isEqualTo(8000);
+        assertThat(UntouchedHeap.maxBytesInUse(4000, 2700)).isEqualTo(3200);
+        assertThat(UntouchedHeap.maxBytesInUse(4000, 8000)).isEqualTo(3500);
+    }
+
+    @Test
     void everyShapeRunsAndGivesRows() {
         try (MockCluster cluster = Rehearsal.smallCluster(new MockTables(MockTables.Size.SMALL, () -> {}))) {
             assertThat(cluster.run("SELECT DISTINCT k FROM facts")).isEqualTo(30_000);

@@ -103,7 +103,7 @@ public interface Host {
         compute(task);
     }
 
-    /** Likewise for a query that has had next to nothing of this node, and so goes ahead of those that have had more. */
+    /** Likewise for a query that has had little of this node, and so goes ahead of those that have had more. */
     default void computeShort(Runnable task, long sinceNanos) {
         compute(task, sinceNanos);
     }

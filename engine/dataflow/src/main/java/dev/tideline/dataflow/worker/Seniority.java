@@ -14,11 +14,11 @@ import java.util.function.BooleanSupplier;
 
 /**
  * A query's place in line for this node's cores. Queries that share them all end late, so the one that came first goes
- * first, but only after those that have hardly begun: most need no more, and each waits for its slowest node. Once a query has proved long, it takes turns with the rest. One that waits far longer than is usual here may hand
+ * first, but only after those that have had little: most need no more, and each waits for its slowest node. Once a query has proved long, it takes turns with the rest. One that waits far longer than is usual here may hand
  * its work back, and is then let through to deliver what it has done. Thread-safe.
  */
 final class Seniority {
-    private static final long SHORT_NANOS_PER_CORE = 10 * MILLISECOND;
+    private static final long SHORT_NANOS_PER_CORE = 25 * MILLISECOND;
     private static final long MOST_NANOS_PER_CORE = 600 * MILLISECOND;
 
     /** Enough to finish what is not worth handing back. */
