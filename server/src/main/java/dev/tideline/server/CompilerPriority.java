@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -15,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * On a node of one core, each turn of the optimising compiler holds up a query for milliseconds, and the compiler is busy
  * for thousands of queries. So while the core has gaps, it gets only those. Once they are too few, it gets its usual share again.
- * Nor does either compiler take turns with a collection.
+ * The network thread and the collector go ahead of compilers and tasks alike, since every query waits for those two.
  */
 final class CompilerPriority {
     private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
@@ -36,9 +37,9 @@ final class CompilerPriority {
     private CompilerPriority() {}
 
     /** It does nothing unless the process may raise its priority, as under the service's LimitNICE. */
-    static void start() {
+    static void start(Executor networkThread) {
         if (isConfinedToOneCore() && ShortTurns.canLeaveIdleTime()) {
-            ShortTurns.favourCollector();
+            networkThread.execute(ShortTurns::putAheadWithCollector);
             Thread.ofPlatform()
                     .name("jit-priority")
                     .daemon()

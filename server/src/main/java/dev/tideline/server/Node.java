@@ -91,7 +91,7 @@ public final class Node {
             PrivateFolder.createOnlyPrivateFiles();
             var catalog = start(NodeOptions.fromArguments(arguments), Runtime.getRuntime()::addShutdownHook);
             FreezeDetector.ofNetworkThread(catalog.transport()::execute).start();
-            CompilerPriority.start();
+            CompilerPriority.start(catalog.transport()::execute);
         } catch (Exception | Error e) {
             LOG.error("The node could not start", e);
             System.exit(1);

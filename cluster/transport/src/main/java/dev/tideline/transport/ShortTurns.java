@@ -53,6 +53,9 @@ public final class ShortTurns {
     /** Before ordinary threads, without starving the compilers, but with a 28th of a favoured thread's share. */
     private static final int SECOND_NICE = -5;
 
+    /** Nine tenths of a core, beside one ordinary thread. */
+    private static final int AHEAD_NICE = -10;
+
     private static final int NOT_FAVOURED = Integer.MAX_VALUE;
 
     private static final Map<String, Long> GET_THREAD_ID = Map.of("amd64", 186L, "aarch64", 178L);
@@ -64,7 +67,7 @@ public final class ShortTurns {
     private static final int REAL_TIME = Integer.MIN_VALUE;
 
     /** @param id the system's */
-    private record Asker(long id, int favouredNice) {}
+    private record Asker(long id, int healthyNice, int favouredNice) {}
 
     /** The threads that have asked. Guarded by the class, as are the next four. */
     private static final Map<Thread, Asker> ASKERS = new WeakHashMap<>();
@@ -109,7 +112,7 @@ public final class ShortTurns {
     private static synchronized void forThisThread(int favouredNice) {
         if (SYSTEM_CALL != null) {
             long id = idOfThisThread();
-            ASKERS.put(Thread.currentThread(), new Asker(id, favouredNice));
+            ASKERS.put(Thread.currentThread(), new Asker(id, NOT_FAVOURED, favouredNice));
             schedule(id, TURN_NANOS, areFavoured ? favouredNice : NOT_FAVOURED);
         }
     }
@@ -150,8 +153,10 @@ public final class ShortTurns {
         }
     }
 
-    /** From now on, whatever {@link #favour} says. On one core, whatever runs beside a collection makes its pause longer. */
-    public static synchronized void favourCollector() {
+    /** Puts this thread, which has short turns, and the collector's before ordinary ones, even while none is favoured. */
+    public static synchronized void putAheadWithCollector() {
+        ASKERS.computeIfPresent(
+                Thread.currentThread(), (_, asker) -> new Asker(asker.id(), AHEAD_NICE, asker.favouredNice()));
         isCollectorFavoured = true;
         includeCollector();
         scheduleAll();
@@ -162,7 +167,7 @@ public final class ShortTurns {
         for (Map.Entry<Thread, Asker> thread : ASKERS.entrySet()) {
             if (thread.getKey().isAlive()) {
                 Asker asker = thread.getValue();
-                schedule(asker.id(), TURN_NANOS, areFavoured ? asker.favouredNice() : NOT_FAVOURED);
+                schedule(asker.id(), TURN_NANOS, areFavoured ? asker.favouredNice() : asker.healthyNice());
             }
         }
         for (long id : COLLECTOR_IDS) {
