@@ -45,7 +45,7 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
         return FETCH_BYTES_PER_REDUCER_ROW
                 * query.sizes().leastReducerRows()
                 * (ofStates ? TIMES_FOR_STATES : 1)
- * (query.health().tempo() == Tempo.CROWDED ? TIMES_IN_A_CROWD : 1);
+                * (query.health().tempo() == Tempo.CROWDED ? TIMES_IN_A_CROWD : 1);
     }
 
     /** Into how many stripes these pieces' bytes are worth cutting. Zero if reducers are better off fetching them as they are. */

@@ -172,7 +172,10 @@ public final class Pass {
                         Optional<List<Split>> seated =
                                 atHomes ? Optional.empty() : reducers.onGrid(output, stripes, ofStates);
                         isOnGrid = seated.isPresent();
-                        yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
+                        yield seated.or(() -> ofStates && stripes == 0 && !atHomes
+                                        ? reducers.onRelays(output)
+                                        : Optional.empty())
+                                .orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
                     }
                 };
     }

@@ -48,6 +48,22 @@ final class ReducerPlacement {
         return seats;
     }
 
+    /** One seat in each cell, on its relay. Those hold a small shuffle's states, and are connected to one another already. */
+    static ReducerPlacement onRelays(Query query) {
+        ReducerPlacement seats = new ReducerPlacement(query);
+        int cells = Cells.count(query.nodeCount());
+        int own = Cells.of(seats.self, query.nodeCount());
+        for (int turn = 0; turn < cells; turn++) {
+            query.grid().relays((own + turn) % cells).stream()
+                    .filter(node -> isAvailable(query, node)
+                            && !isSlow(query, node)
+                            && !query.health().isLaggard(node))
+                    .findFirst()
+                    .ifPresent(seats.nodes::add);
+        }
+        return seats;
+    }
+
     /** A recursion's seats last for all its rounds, so a node that has only been slow lately gets one too. */
     static ReducerPlacement homes(Query query) {
         ReducerPlacement seats = inCluster(query, Long.MAX_VALUE);

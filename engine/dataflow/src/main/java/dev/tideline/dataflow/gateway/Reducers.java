@@ -1,11 +1,13 @@
 package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
+import dev.tideline.dataflow.schedule.Branching;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import java.util.ArrayList;
@@ -35,6 +37,9 @@ final class Reducers {
 
     /** More would only add messages, since a reducer cuts a larger input to fit the cache by itself. */
     private static final int MOST_SMALL_SPLITS_PER_CORE = 8;
+
+    /** A reducer and two stand-ins. */
+    private static final int LEAST_SEATS = 3;
 
     private static final int MOST_SPLITS_PER_CORE = 16;
     private static final int MOST_SPLITS_ANYWAY = 4096;
@@ -91,6 +96,24 @@ final class Reducers {
                 Math.max(stripes, (long) grid.size() * query.host().cores()));
         List<Buckets> work = cut((int) cores, stripes, mostBytesEach(output));
         return work.size() > 1 ? Optional.of(withRows(grid.reducers(work))) : Optional.empty();
+    }
+
+    /** For partial states that were not combined. Empty unless they are so few that the relays may have held them all. */
+    Optional<List<Split>> onRelays(OutputSpec output) {
+        int cells = Cells.count(query.nodeCount());
+        if (query.nodeCount() <= Cells.MOST_DIRECT_HOLDERS
+                || cells > Branching.MAX_DIRECT_SPLITS
+                || markedTiles(output).isPresent()
+                || rows
+                        > query.sizes().leastReducerRows()
+                                * query.nodeCount()
+                                / query.host().cores()) {
+            return Optional.empty();
+        }
+        ReducerPlacement seats = ReducerPlacement.onRelays(query);
+        return seats.nodes().size() < LEAST_SEATS || bytes / seats.size() > mostBytesEach(output)
+                ? Optional.empty()
+                : Optional.of(withRows(seats.place(cut(seats.size(), 1, mostBytesEach(output)))));
     }
 
     /** @param stripes how the inputs are already cut, so that no reducer need lie across two stripes */
