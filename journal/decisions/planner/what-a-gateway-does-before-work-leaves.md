@@ -7,7 +7,7 @@ In short: planning was slow because it pruned three times, page by page; a keepe
 2027-01-10
 
 ## The problem
-On 200 one-core machines, a query of the working day was planned in 15 ms and had its seat 2 ms later. Its first work left after about 30. We took it for cold code.
+On 200 one-core machines, a large query of the working day was planned in 17 ms and had its seat 2 ms later. Its first work left after about 30. We took it for cold code, though a lookup was planned in 6 ms, snapshot included.
 
 Six of those machines were profiled for two minutes, with events arriving, and were the gateways of about 165 queries.
 
@@ -39,7 +39,8 @@ These are median ms of processor time, of one run each, on a busy machine.
 | 21st to 50th | before | 2.5 | 1.1 | 3.1 | 1.3 | 9.1 |
 | | with the arrays | 2.3 | 0.2 | 1.9 | 1.3 | 5.7 |
 
-"In all" counts two estimates before, as for a grouping, and one after. The wait for the keeper can be timed only on separate machines, and has not been.
+"In all" counts two estimates before, as for a grouping, and one after. With everything above, a real node of five, with 1,600 small segments, planned its 21st to 50th queries in 5.2 ms against 9.5, and the next fifty in 3.8 against 6.1.
+That is one run each, and the builds differ in other work too. The wait for the keeper can be timed only on separate machines, and has not been.
 
 ## What failed, or was not built
 | option | |
@@ -52,7 +53,7 @@ These are median ms of processor time, of one run each, on a busy machine.
 
 ## What stands in the way
 - **The snapshot.** A quarter of the queries waited over 10 ms for it. A read passes through three of its node's threads and a voter's, applies up to a second's commits, and may need a second round. Which of those it waits for was not measured.
-- **A kept panel under commits** still takes two questions, and a small query on its keeper.
+- **A kept panel under commits** still takes two questions, and a small query on its keeper. Before these changes, 559 of 7,994 queries were repeats that ended as soon as they were planned, and so were probably kept. They took 43 ms, and the same texts 106 when they ran.
 - **What is left is flat,** and bound by the processor's cache: about 5 ms here even after 200 queries. The largest part is a first frontier over all pages, for the queries that have one.
 
 ## Wrong guess
