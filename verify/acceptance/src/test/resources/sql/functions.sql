@@ -102,3 +102,7 @@ SELECT substring('aaab', 'a*?#"a+?#"%', '#'), substring('a12b', '%?#"[0-9]*?#"b'
 SELECT id, substring(t, '_?#"%#"_', '#') FROM a
 SELECT substring('abc', '2', '10')
 SELECT substring('abc', '#"a#"b#"c', '#')
+SELECT generate_series(low, high, step) FROM (VALUES (1, 7, 3), (7, 1, -3), (2, 1, 1), (1, NULL, 1), (5, 5, -1), (1, 6, 3)) ends (low, high, step)
+SELECT generate_series(low, high, step) FROM (VALUES (9223372036854775805, 9223372036854775807, 2), (-9223372036854775807 - 1, 9223372036854775807, 9223372036854775807), (9223372036854775807, -9223372036854775807 - 1, -9223372036854775807 - 1)) ends (low, high, step)
+SELECT generate_series(1, n), generate_series(n, 1, -2), unnest(ARRAY[1, 3, 1]) FROM (VALUES (0), (4)) ends (n)
+SELECT generate_series(1, 3, n) FROM (VALUES (1), (0)) steps (n)

@@ -36,6 +36,7 @@ import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.catalog.state.SparedVoters;
 import dev.tideline.catalog.state.Timeline;
+import dev.tideline.catalog.state.UnnamedStars;
 import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;
@@ -266,6 +267,9 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
      */
     public void recordStart() throws InterruptedException {
         if (OldDefinitions.command(copy.history()).orElse(null) instanceof Command upgrade) {
+            submitUntilSaved(upgrade);
+        }
+        if (UnnamedStars.command(copy.history().state()).orElse(null) instanceof Command upgrade) {
             submitUntilSaved(upgrade);
         }
         submitUntilSaved(new Command.SetRevision(self(), Versions.REVISION));

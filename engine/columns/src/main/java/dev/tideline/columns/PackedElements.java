@@ -44,6 +44,10 @@ public final class PackedElements {
                 : PackedArray.read(bytes, at, layout, others);
     }
 
+    public void addLong(long value) {
+        longs[size++] = value;
+    }
+
     /** Adds the elements between two places, until it is full, and notes where each starts. Gives where the last one ends. */
     public int addAll(byte[] bytes, int from, int to, int[] starts) {
         int at = from;

@@ -5,9 +5,15 @@ import java.nio.ByteBuffer;
 /**
  * CHAR(n), whose n is its precision. It is held without the spaces at its end, which mean nothing, and so is compared, hashed and
  * bounded as any text is. It is padded only when it is shown. Writes and casts see to its length.
+ * With no length, it is what values of several lengths become. Each then holds its own spaces, and its key is without them.
  */
 public final class PaddedTextType extends Type {
     public static final int LONGEST = 10 << 20;
+
+    private static final OrderedKey WITHOUT_SPACES = new OrderedKey.Derived(TEXT, text -> unpadded((String) text));
+
+    /** CHAR of no length. */
+    public static final Type MIXED = new PaddedTextType(0);
 
     PaddedTextType(int length) {
         super(Kind.BPCHAR, length, 0, Layout.TEXT, new PostgresType(1042, 1014, "bpchar", "character", -1, 'S'));
@@ -24,11 +30,16 @@ public final class PaddedTextType extends Type {
         return text.substring(0, end);
     }
 
+    /** Whether it is a CHAR of no length. */
+    public static boolean holdsSpaces(Type type) {
+        return type.kind() == Kind.BPCHAR && type.precision() == 0;
+    }
+
     @Override
     public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) {
         Utf8.check(bytes, from, to);
         int end = to;
-        while (end > from && bytes[end - 1] == ' ') {
+        while (precision() > 0 && end > from && bytes[end - 1] == ' ') {
             end--;
         }
         out.addText(bytes, from, end - from);
@@ -42,7 +53,8 @@ public final class PaddedTextType extends Type {
 
     @Override
     Object decode(ByteBuffer in) {
-        return unpadded(Utf8.read(in));
+        String text = Utf8.read(in);
+        return precision() == 0 ? text : unpadded(text);
     }
 
     @Override
@@ -58,7 +70,7 @@ public final class PaddedTextType extends Type {
 
     @Override
     public OrderedKey key() {
-        return OrderedKey.ITSELF;
+        return precision() == 0 ? WITHOUT_SPACES : OrderedKey.ITSELF;
     }
 
     @Override

@@ -23,11 +23,13 @@ public final class Unnesting implements Sink {
     private static final int MOST_COPIED_BYTES = 1 << 20;
 
     private final List<Integer> arrays;
+    private final List<Integer> series;
     private final List<Type> elementTypes;
     private final Sink out;
 
     public Unnesting(Plan.Unnest step, Sink out) {
         this.arrays = step.arrays();
+        this.series = step.series();
         this.elementTypes = arrays.stream()
                 .map(step.input().types()::get)
                 .map(Type::element)
@@ -38,7 +40,7 @@ public final class Unnesting implements Sink {
     @Override
     public void accept(Batch batch) {
         try (Output output = new Output(batch)) {
-            if (arrays.size() == 1) {
+            if (arrays.size() == 1 && series.isEmpty()) {
                 int firstRow = 0;
                 for (Batch slice :
                         Slices.writtenOut(new Batch(batch.size(), batch.columns(arrays)), MOST_COPIED_BYTES)) {
@@ -76,28 +78,98 @@ public final class Unnesting implements Sink {
         output.spread(joined, inOrder ? codes[0] : 0, owners, count);
     }
 
-    private static void spreadSideBySide(Vector[] packed, Output output) {
-        Utf8Span[] spans = new Utf8Span[packed.length];
-        int[] next = new int[packed.length];
+    private void spreadSideBySide(Vector[] packed, Output output) {
+        Walk[] walks = new Walk[packed.length];
+        Arrays.setAll(walks, array -> series.contains(array) ? new Count() : new Elements());
         for (int row = 0; row < packed[0].size(); row++) {
             boolean more = false;
             for (int array = 0; array < packed.length; array++) {
-                spans[array] = packed[array].isNull(row) ? PackedArray.EMPTY : Utf8Span.of(packed[array], row);
-                next[array] = spans[array].from();
-                more |= spans[array].length() > 0;
+                walks[array].begin(packed[array].isNull(row) ? PackedArray.EMPTY : Utf8Span.of(packed[array], row));
+                more |= walks[array].hasNext();
             }
-            for (int place = 1; more; place++) {
+            for (long place = 1; more; place++) {
                 more = false;
                 for (int array = 0; array < packed.length; array++) {
-                    if (next[array] == spans[array].to()) {
-                        output.elements[array].addNull();
+                    if (walks[array].hasNext()) {
+                        walks[array].addNext(output.elements[array]);
+                        more |= walks[array].hasNext();
                     } else {
-                        next[array] = output.elements[array].add(spans[array].bytes(), next[array]);
-                        more |= next[array] < spans[array].to();
+                        output.elements[array].addNull();
                     }
                 }
                 output.endRow(row, place);
             }
+        }
+    }
+
+    /** Goes through one row's array. */
+    private interface Walk {
+        void begin(Utf8Span array);
+
+        boolean hasNext();
+
+        void addNext(PackedElements out);
+    }
+
+    private static final class Elements implements Walk {
+        private Utf8Span array = PackedArray.EMPTY;
+        private int next;
+
+        @Override
+        public void begin(Utf8Span given) {
+            array = given;
+            next = given.from();
+        }
+
+        @Override
+        public boolean hasNext() {
+            return next < array.to();
+        }
+
+        @Override
+        public void addNext(PackedElements out) {
+            next = out.add(array.bytes(), next);
+        }
+    }
+
+    /** A lone NULL stands for a series whose error is put off, and gives one row, as it does for any array. */
+    private static final class Count implements Walk {
+        private boolean hasNext;
+        private boolean isNull;
+        private long next;
+        private long stop;
+        private long step;
+
+        @Override
+        public void begin(Utf8Span bounds) {
+            hasNext = bounds.length() > 0;
+            isNull = hasNext && PackedArray.isNull(bounds.bytes(), bounds.from());
+            if (hasNext && !isNull) {
+                byte[] bytes = bounds.bytes();
+                int second = PackedArray.next(bytes, bounds.from());
+                next = PackedArray.readLong(bytes, bounds.from());
+                stop = PackedArray.readLong(bytes, second);
+                step = PackedArray.readLong(bytes, PackedArray.next(bytes, second));
+                hasNext = step > 0 ? next <= stop : next >= stop;
+            }
+        }
+
+        @Override
+        public boolean hasNext() {
+            return hasNext;
+        }
+
+        @Override
+        public void addNext(PackedElements out) {
+            if (isNull) {
+                out.addNull();
+                hasNext = false;
+                return;
+            }
+            out.addLong(next);
+            // The distance that is left may not fit a signed long.
+            hasNext = Long.compareUnsigned(step > 0 ? stop - next : next - stop, Math.abs(step)) >= 0;
+            next += step;
         }
     }
 
@@ -117,7 +189,7 @@ public final class Unnesting implements Sink {
         Output(Batch input) {
             this.input = input;
             // An element takes at least a byte.
-            long most = 1;
+            long most = series.isEmpty() ? 1 : Batch.USUAL_ROWS;
             for (int row = 0; row < input.size() && most < Batch.USUAL_ROWS; row++) {
                 for (int array : arrays) {
                     most += Utf8Span.of(input.column(array), row).length();
@@ -127,7 +199,7 @@ public final class Unnesting implements Sink {
             begin();
         }
 
-        void endRow(int row, int itsPlace) {
+        void endRow(int row, long itsPlace) {
             rows[size] = row;
             places[size++] = itsPlace;
             sendIfFull();

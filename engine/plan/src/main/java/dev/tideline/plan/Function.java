@@ -324,6 +324,10 @@ public enum Function {
     /** What is compared and sorted in the place of a value that is not its own key. */
     KEY_OF(plain(in -> ((OrderedKey.Derived) in.type(0).key()).function().apply(in.value(0)))
             .neverFails()),
+    /** A CHAR of no length as a text. A cast would take its last spaces off. */
+    WITH_SPACES(plain(in -> in.value(0)).neverFails()),
+    /** 1 for the greatest or -1 for the least, then CHARs of no length. It skips NULLs. */
+    PADDED_EXTREME(seeingNulls(TextFunctions::paddedExtreme).neverFails()),
     UNSIGNED_ZEROS(plain(in -> Zeros.unsigned(in.value(0), in.type(0))).neverFails()),
     /** Fields, then a zone. */
     ROW(seeingNulls(
@@ -603,6 +607,9 @@ public enum Function {
                             .withDefaults(0L),
                     in -> ArrayFunctions.subscripts(in.bytes(0), in.integer(1), in.isTrue(2)))
             .neverFails()),
+    /** An array of the start, the stop and the step, which {@link Plan.Unnest} takes in the place of the whole series. */
+    SERIES_BOUNDS(plain(in -> ArrayFunctions.seriesBounds(in.integer(0), in.integer(1), in.integer(2)))
+            .fails(FailureRule.IF_LAST_IS_ZERO)),
     GENERATE_SERIES(plain(
                     sql(Type.arrayOf(INTEGER), "generate_series", INTEGER, INTEGER, INTEGER)
                             .withDefaults(1L),

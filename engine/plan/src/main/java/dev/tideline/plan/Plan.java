@@ -210,8 +210,10 @@ public sealed interface Plan {
     /**
      * Each input row once for each place in the longest of some arrays, followed by the elements there and by the place.
      * A shorter array gives NULLs. It is not {@link Unary}, since those steps give no more rows than they take.
+     *
+     * @param series the places among the arrays of those that hold only {@link Function#SERIES_BOUNDS}, and are counted out
      */
-    record Unnest(Plan input, List<Integer> arrays) implements Plan {
+    record Unnest(Plan input, List<Integer> arrays, List<Integer> series) implements Plan {
         @Override
         public List<Plan> inputs() {
             Cancellation.check();

@@ -25,7 +25,7 @@ public final class Plans {
                 new Plan.Having(inputs.getFirst(), group.keys(), group.calls(), group.condition());
             case Plan.Sort sort -> new Plan.Sort(inputs.getFirst(), sort.keys(), sort.limit());
             case Plan.Window window -> window.remap(inputs.getFirst(), column -> column);
-            case Plan.Unnest unnest -> new Plan.Unnest(inputs.getFirst(), unnest.arrays());
+            case Plan.Unnest unnest -> new Plan.Unnest(inputs.getFirst(), unnest.arrays(), unnest.series());
             case Plan.Limit limit -> new Plan.Limit(inputs.getFirst(), limit.offset(), limit.count());
             case Plan.Join join ->
                 new Plan.Join(join.kind(), inputs.get(0), inputs.get(1), join.keys(), join.residual());

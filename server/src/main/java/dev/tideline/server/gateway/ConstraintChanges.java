@@ -6,6 +6,7 @@ import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Premise;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
@@ -92,6 +93,11 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
 
     void addKey(CatalogObject relation, Optional<String> given, List<String> names, Index.Uniqueness uniqueness) {
         List<Integer> columns = ColumnLists.ordinals(names, tableOf(relation));
+        if (columns.stream()
+                .map(tableOf(relation)::column)
+                .anyMatch(column -> PaddedTextType.holdsSpaces(column.type()))) {
+            throw SqlException.notSupported("A key on a BPCHAR with no length (write CHAR(n) or TEXT)");
+        }
         ConstraintNames made = new ConstraintNames(write, relation);
         String name = given.orElseGet(() -> switch (uniqueness) {
             case PRIMARY_KEY -> made.ofIndex(List.of(), "pkey");

@@ -13,7 +13,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Tells whether a view has the meaning of {@link OldSelects}: it has if that fits better what was noted when it was made. */
+/**
+ * Tells whether a view that b35764360 has read, and so left unmarked, has the meaning of {@link OldSelects}: it has if that fits
+ * better what was noted when it was made. In a tie it keeps the meaning that it had in that release.
+ */
 record OldSelectTrial(StoredView view, CatalogState state) {
     /** Any other error may be for want of a session, and says nothing of the view. */
     private static final Set<SqlState> OF_NAMES =
@@ -24,7 +27,7 @@ record OldSelectTrial(StoredView view, CatalogState state) {
     ViewUpgrade.Outcome outcome(String query) {
         String old;
         try {
-            old = OldSelects.respelled(query);
+            old = OldSelects.respelled(query, false);
         } catch (SqlException error) {
             return new ViewUpgrade.Lost(messageOf(error));
         }

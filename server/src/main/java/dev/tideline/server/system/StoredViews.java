@@ -6,6 +6,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.NameConstant;
 import dev.tideline.catalog.state.StoredView;
+import dev.tideline.catalog.state.UnnamedStars;
 import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DateStyle;
@@ -182,24 +183,22 @@ public final class StoredViews {
         return outcome;
     }
 
-    static Outcome translate(StoredView view, CatalogState state) {
+    static Outcome translate(StoredView stored, CatalogState state) {
+        StoredView view = UnnamedStars.marked(stored, state);
         // Functions and policies, whose conditions have no name, came after the last change of meaning.
         if (view.dialect() == Dialects.CURRENT
                 && (view.function().isPresent() || view.name().isEmpty())) {
             return new Kept(view.query());
         }
-        if (view.dialect() < Dialects.INTEGER_SUMS || view.dialect() > Dialects.CURRENT) {
+        if (view.dialect() < Dialects.INTEGER_SUMS || view.dialect() > Dialects.UNNAMED_STARS) {
             return new Lost("this build does not know its dialect, " + view.dialect());
         }
         Outcome outcome = TRANSLATED.get(view);
         if (outcome == null) {
             outcome = view.dialect() == Dialects.CURRENT
-                    ? new Kept(view.query())
+                    ? new OldSelectTrial(view, state).outcome(view.query())
                     : ViewUpgrade.of(
                             view.query(), view.dialect(), view.columns(), context(view, state), PatternTrial::fold);
-            if (view.dialect() > Dialects.IMITATED_ZONES && outcome instanceof Kept(String query)) {
-                outcome = new OldSelectTrial(view, state).outcome(query);
-            }
             TRANSLATED.put(view, outcome);
         }
         return outcome;

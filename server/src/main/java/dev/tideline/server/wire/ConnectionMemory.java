@@ -1,5 +1,8 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.sql.syntax.Token;
+import dev.tideline.sql.syntax.Lexer;
+import java.util.function.Consumer;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.access.FairShares;
@@ -29,6 +32,9 @@ public final class ConnectionMemory implements AutoCloseable {
     private static final int BYTES_PER_TOKEN = 200;
 
     private static final int BYTES_PER_CHARACTER = 6;
+
+    /** A shorter one is not worth reading twice. */
+    private static final int LONGEST_GUESSED_TEXT = 16 << 10;
 
     private final FairShares shares;
     private final long user;
@@ -81,8 +87,34 @@ public final class ConnectionMemory implements AutoCloseable {
         releaseIf(_ -> true);
     }
 
-    /** What parsing the text will take. It errs high: every word and every sign counts as a token, even inside a string. */
+    /** What parsing the text will take. */
     public static long parsedBytes(String text) {
+        long tokens = text.length() > LONGEST_GUESSED_TEXT ? countedTokens(text) : mostTokens(text);
+        return tokens * BYTES_PER_TOKEN + (long) text.length() * BYTES_PER_CHARACTER;
+    }
+
+    /** A string is one token, unless it may be the body of a function, which is parsed in its turn. */
+    private static long countedTokens(String text) {
+        var count = new Consumer<Token>() {
+            long tokens;
+            boolean mayBeInFunction;
+
+            @Override
+            public void accept(Token token) {
+                mayBeInFunction |= token.is("function");
+                tokens += 1 + (mayBeInFunction && token.kind() == Token.Kind.STRING ? mostTokens(token.text()) : 0);
+            }
+        };
+        try {
+            Lexer.forEachToken(text, count);
+            return count.tokens;
+        } catch (SqlException _) {
+            return mostTokens(text);
+        }
+    }
+
+    /** It errs high: every word and every sign counts, even inside a string. */
+    private static long mostTokens(String text) {
         long tokens = 0;
         boolean inWord = false;
         for (int i = 0; i < text.length(); i++) {
@@ -90,7 +122,7 @@ public final class ConnectionMemory implements AutoCloseable {
             tokens += (wordy ? inWord : Character.isWhitespace(text.charAt(i))) ? 0 : 1;
             inWord = wordy;
         }
-        return tokens * BYTES_PER_TOKEN + (long) text.length() * BYTES_PER_CHARACTER;
+        return tokens;
     }
 
     private static long counted(Object holder, long bytes) {

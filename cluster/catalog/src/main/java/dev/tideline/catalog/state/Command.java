@@ -55,6 +55,10 @@ public sealed interface Command {
     @Since(5)
     record MarkOldDefinitions(long firstChained) implements Command {}
 
+    /** See {@link UnnamedStars}. */
+    @Since(14)
+    record MarkUnnamedStars() implements Command {}
+
     /** Ties the constants in old views and defaults to their objects. See {@link ConstantTie}. */
     @Since(11)
     record TieConstants(List<ConstantTie> ties) implements Command {}

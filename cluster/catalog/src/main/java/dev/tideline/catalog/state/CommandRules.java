@@ -139,6 +139,10 @@ final class CommandRules {
                 draft.views = old.marked(draft.views);
                 yield draft.saved(0);
             }
+            case Command.MarkUnnamedStars _ -> {
+                draft.views = UnnamedStars.marked(draft.views, draft.members);
+                yield draft.saved(0);
+            }
             case Command.TieConstants(List<ConstantTie> ties) -> {
                 ties.forEach(tie -> draft.adopt(tie.appliedTo(draft.directory())));
                 yield draft.saved(0);

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Index;
 import dev.tideline.columns.table.Table;
@@ -59,7 +60,8 @@ record IndexRules(Directory directory, CatalogObject relation) {
     private static void requireEnforceable(Index key, Table table) {
         for (int ordinal : key.columns()) {
             Column column = table.column(ordinal);
-            if (!column.type().isItsOwnKey()) {
+            // The log may have a key on a CHAR of no length, so only the gateway refuses that.
+            if (!column.type().isItsOwnKey() && !PaddedTextType.holdsSpaces(column.type())) {
                 throw new Refusal(
                         SqlState.NOT_SUPPORTED,
                         "A key on \"%s\", of type %s, is not supported".formatted(column.name(), column.type()));

@@ -53,6 +53,7 @@ public final class Racks {
                     Command.DrawIdentities _,
                     Command.EraseLeftovers _,
                     Command.MarkOldDefinitions _,
+                    Command.MarkUnnamedStars _,
                     Command.TieConstants _,
                     Command.Nothing _ -> true;
             default -> false;

@@ -7,6 +7,7 @@ import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.PortableCatalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.Screening;
+import dev.tideline.catalog.state.UnnamedStars;
 import dev.tideline.catalog.state.Upload;
 import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.table.Segment;
@@ -112,7 +113,7 @@ final class RestoreRun {
     }
 
     private Command command(long vouchedAt) {
-        List<byte[]> image = PortableCatalog.encode(backup, table -> table.withEach(this::placed));
+        List<byte[]> image = PortableCatalog.encode(UnnamedStars.marked(backup), table -> table.withEach(this::placed));
         return new Command.OnBehalf(rights, new Command.Restore(upload, vouchedAt, image, true));
     }
 

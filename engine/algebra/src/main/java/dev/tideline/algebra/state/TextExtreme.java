@@ -3,6 +3,7 @@ package dev.tideline.algebra.state;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.TextVector;
@@ -11,6 +12,7 @@ import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import java.lang.ref.WeakReference;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,7 +22,8 @@ import java.util.Map;
 
 /**
  * MIN, MAX, ARG_MIN or ARG_MAX over a text or with tie-breakers, which no fixed number of words can hold.
- * The state is the best row so far, with its last argument compared first.
+ * The state is the best row so far, with its last argument compared first. The others only settle ties, and one that
+ * does not sort as it is held, such as a document, does so by its key.
  */
 public final class TextExtreme implements Accumulator {
     /** A text in the dictionary of one argument of the batch in hand. */
@@ -38,6 +41,9 @@ public final class TextExtreme implements Accumulator {
     private final List<Type> types;
     /** By argument, then by group: UTF-8 bytes for text, a boxed value otherwise, null for no row. */
     private final Object[][] best;
+
+    /** By argument, then by group: the key of the best, from its first tie on. Empty for an argument that needs none. */
+    private final Object[][] bestOrders;
 
     /** For each long text, how many groups keep it. */
     private final Map<byte[], Integer> keepers = new IdentityHashMap<>();
@@ -61,6 +67,7 @@ public final class TextExtreme implements Accumulator {
         this.greatest = greatest;
         this.types = types;
         this.best = new Object[types.size()][0];
+        this.bestOrders = new Object[types.size()][0];
     }
 
     /** The name under which the laws of choosing between two rows were proved. Tie-breakers rank as part of the value. */
@@ -73,6 +80,8 @@ public final class TextExtreme implements Accumulator {
         if (groups > best[0].length) {
             int length = Math.max(groups, 2 * best[0].length);
             Arrays.setAll(best, argument -> Arrays.copyOf(best[argument], length));
+            Arrays.setAll(
+                    bestOrders, argument -> Arrays.copyOf(bestOrders[argument], tiesByKey(argument) ? length : 0));
             ranks = Arrays.copyOf(ranks, types.getLast().layout() == Type.Layout.TEXT ? length : 0);
         }
     }
@@ -244,7 +253,11 @@ public final class TextExtreme implements Accumulator {
 
     @Override
     public long retainedBytes() {
-        return heldBytes + 8L * (ranks.length + bestCodes.length) + 8L * best.length * best[0].length;
+        long slots = ranks.length + bestCodes.length + (long) best.length * best[0].length;
+        for (Object[] orders : bestOrders) {
+            slots += orders.length;
+        }
+        return heldBytes + 8 * slots;
     }
 
     /** Most rows lose by their key alone, and most keys are times or integers, which a tight loop can pass over. */
@@ -275,8 +288,39 @@ public final class TextExtreme implements Accumulator {
                 return held == null;
             }
             order = held == null ? 0 : compare(columns[argument], row, held);
+            if (order != 0 && bestOrders[argument].length > 0) {
+                int byKeys = Values.compare(keyOf(argument, columns[argument].get(row)), bestOrder(argument, group));
+                order = byKeys == 0 ? order : byKeys;
+            }
         }
         return greatest ? order > 0 : order < 0;
+    }
+
+    /** Packed intervals sort as they should. */
+    private boolean tiesByKey(int argument) {
+        Type type = types.get(argument);
+        return argument < types.size() - 1
+                && type.layout() == Type.Layout.TEXT
+                && type.key() instanceof OrderedKey.Derived;
+    }
+
+    private Object keyOf(int argument, Object value) {
+        Cancellation.check();
+        return ((OrderedKey.Derived) types.get(argument).key()).function().apply(value);
+    }
+
+    /** It is kept, since one large value may tie with many rows. */
+    private Object bestOrder(int argument, int group) {
+        if (bestOrders[argument][group] == null) {
+            Object key = keyOf(argument, new String((byte[]) best[argument][group], StandardCharsets.UTF_8));
+            bestOrders[argument][group] = key;
+            heldBytes += bytesOfKey(key);
+        }
+        return bestOrders[argument][group];
+    }
+
+    private static long bytesOfKey(Object key) {
+        return key instanceof String text ? 2L * (OBJECT_BYTES + text.length()) : OBJECT_BYTES;
     }
 
     private static int compare(Vector column, int row, Object held) {
@@ -315,6 +359,10 @@ public final class TextExtreme implements Accumulator {
     private void keep(int argument, int group, Object value) {
         heldBytes += bytes(value, 1) - bytes(best[argument][group], -1);
         best[argument][group] = value;
+        if (bestOrders[argument].length > 0 && bestOrders[argument][group] != null) {
+            heldBytes -= bytesOfKey(bestOrders[argument][group]);
+            bestOrders[argument][group] = null;
+        }
     }
 
     /** What it takes or frees for one group more, or one fewer, to keep the value. */

@@ -22,7 +22,7 @@ public final class TextLimits {
         List<Vector> vectors = new ArrayList<>(batch.columns());
         for (int index = 0; index < vectors.size(); index++) {
             Column column = table.columns().get(index);
-            if (column.type().kind() == Type.Kind.BPCHAR && vectors.get(index) instanceof TextVector padded) {
+            if (dropsSpaces(table, index) && vectors.get(index) instanceof TextVector padded) {
                 vectors.set(index, cut(padded, column, index));
             } else if (column.longest() > 0
                     && vectors.get(index) instanceof TextVector text
@@ -31,6 +31,14 @@ public final class TextLimits {
             }
         }
         return new Batch(batch.size(), vectors);
+    }
+
+    /** A CHAR of no length can get no key now. One that an earlier build gave it still compares what is held. */
+    private static boolean dropsSpaces(Table table, int column) {
+        Type type = table.columns().get(column).type();
+        return PaddedTextType.holdsSpaces(type)
+                ? table.keys().stream().anyMatch(key -> key.columns().contains(column))
+                : type.kind() == Type.Kind.BPCHAR;
     }
 
     /** No text has more characters than bytes. */

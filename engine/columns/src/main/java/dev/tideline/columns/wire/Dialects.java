@@ -19,5 +19,11 @@ public final class Dialects {
 
     public static final int CURRENT = 6;
 
+    /**
+     * Revision 12. As in all before it, {@code (SELECT * ...)} gave its output no name. That release stored 6, as the next did, so
+     * the upgrade gives its views this number. The next dialect is 8.
+     */
+    public static final int UNNAMED_STARS = 7;
+
     private Dialects() {}
 }

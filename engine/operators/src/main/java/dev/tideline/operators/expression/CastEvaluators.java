@@ -7,6 +7,7 @@ import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.NumberText;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
@@ -50,6 +51,12 @@ final class CastEvaluators extends Evaluator {
         }
         if (from.isInteger() && to.equals(Type.TEXT)) {
             return new TextRows(to, List.of(operand), call -> call.out().appendInteger(call.integer(0)));
+        }
+        if (PaddedTextType.holdsSpaces(from) && !from.equals(to) && to.layout() == Type.Layout.TEXT) {
+            return new RowByRow(to, List.of(operand), values -> PaddedTextType.unpadded((String) values[0]));
+        }
+        if (PaddedTextType.holdsSpaces(to) && from.kind() == to.kind() && !from.equals(to)) {
+            return new RowByRow(to, List.of(operand), values -> from.format(values[0], Zone.USUAL));
         }
         boolean widens = from.isInteger() && to.isInteger() && Exact.greatest(from) <= Exact.greatest(to);
         return from.equals(to)

@@ -234,16 +234,29 @@ public final class ArrayFunctions {
         return reversed ? series(count, 1, -1) : series(1, count, 1);
     }
 
-    public static Utf8Span series(long start, long stop, long step) {
+    public static Utf8Span seriesBounds(long start, long stop, long step) {
+        requireStep(step);
+        ByteBuilder out = new ByteBuilder();
+        PackedArray.add(out, start);
+        PackedArray.add(out, stop);
+        PackedArray.add(out, step);
+        return out.span();
+    }
+
+    private static void requireStep(long step) {
         if (step == 0) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "step size cannot equal zero");
         }
+    }
+
+    public static Utf8Span series(long start, long stop, long step) {
+        requireStep(step);
         ByteBuilder out = new ByteBuilder();
         for (long value = start; step > 0 ? value <= stop : value >= stop; value += step) {
             PackedArray.add(out, value);
             if (CallLimits.isTooMuchGrowth(out.size())) {
                 throw new ValueTooLargeException(
-                        "This generate_series has too many values for one row, where %,d always fit. Call it alone in FROM."
+                        "This series has too many values for one row, where %,d always fit. Use generate_series."
                                 .formatted(CallLimits.MAX_SERIES_IN_ARRAY));
             }
             if (step > 0 ? value > Long.MAX_VALUE - step : value < Long.MIN_VALUE - step) {

@@ -1,11 +1,14 @@
 package dev.tideline.plan.function;
 
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.ValueTooLargeException;
+import dev.tideline.columns.Values;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** The functions of text that are rare enough to work on strings. Positions start at one and count code points. */
 public final class TextFunctions {
@@ -95,5 +98,21 @@ public final class TextFunctions {
 
     public static String md5(String text) {
         return HexFormat.of().formatHex(ByteFunctions.digest("MD5", text.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    /** As in PostgreSQL, of those that differ only in their last spaces the first is taken. */
+    public static @Nullable String paddedExtreme(Arguments in) {
+        String best = null;
+        for (int index = 1; index < in.size(); index++) {
+            if (in.orNull(index) instanceof String text
+                    && (best == null
+                            || in.integer(0)
+                                            * Values.compare(
+                                                    PaddedTextType.unpadded(text), PaddedTextType.unpadded(best))
+                                    > 0)) {
+                best = text;
+            }
+        }
+        return best;
     }
 }

@@ -231,7 +231,7 @@ final class HideErrors {
                     ? column
                     : arrays.add(new Call(Function.CASE, List.of(isAbsent(error), array, single), type));
         });
-        Plan unnested = new Plan.Unnest(arrays.build(), columns);
+        Plan unnested = new Plan.Unnest(arrays.build(), columns, unnest.series());
         List<Expression> added =
                 Expressions.references(unnested.columns()).subList(arrays.width(), Plans.width(unnested));
         return new HiddenErrors(

@@ -3,6 +3,7 @@ package dev.tideline.sql.bind;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.ColumnName;
 import dev.tideline.sql.tree.ExpressionNode.Star;
+import dev.tideline.sql.tree.FromNode.Aliased;
 import dev.tideline.sql.tree.FromNode.TableName;
 import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.sql.tree.SyntaxNode;
@@ -74,11 +75,21 @@ final class BoundNames {
     private final Map<Place, Use> uses = new HashMap<>();
     private final IdentityHashMap<List<Field>, TableName> tables = new IdentityHashMap<>();
     private final IdentityHashMap<TypedExpression, TableName> origins = new IdentityHashMap<>();
+    private final Map<Place, Names> joins = new HashMap<>();
     private final List<SyntaxNode> failures = new ArrayList<>();
 
     void noteTable(TableName place, List<Field> fields) {
         tables.put(fields, place);
         fields.forEach(field -> origins.put(field.term(), place));
+    }
+
+    void noteJoin(Aliased place, Names inside) {
+        joins.put(Place.of(place), inside);
+    }
+
+    /** What a join offers before its alias hides that. */
+    Optional<Names> namesIn(Aliased join) {
+        return Optional.ofNullable(joins.get(Place.of(join)));
     }
 
     void noteUse(Use use) {

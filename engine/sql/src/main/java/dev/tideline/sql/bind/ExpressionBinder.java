@@ -339,17 +339,18 @@ final class ExpressionBinder {
             branches.add(under(rest.ifTrue(conditions.getLast())).bind(branch.result()));
             rest = rest.unlessTrue(conditions.getLast());
         }
-        branches.add(
+        // As in PostgreSQL, the ELSE has the first say in the type.
+        branches.addFirst(
                 choice.otherwise() == null
                         ? new TypedExpression.Untyped(null)
                         : under(rest).bind(choice.otherwise()));
         List<Expression> results = Coercions.unify(branches, "CASE");
         List<Expression> arguments = new ArrayList<>();
         for (Expression condition : conditions) {
-            arguments.addAll(List.of(condition, results.get(arguments.size() / 2)));
+            arguments.addAll(List.of(condition, results.get(1 + arguments.size() / 2)));
         }
-        arguments.add(results.getLast());
-        return new Call(Function.CASE, arguments, results.getLast().type());
+        arguments.add(results.getFirst());
+        return new Call(Function.CASE, arguments, results.getFirst().type());
     }
 
     /** @param operand empty if the CASE has none */

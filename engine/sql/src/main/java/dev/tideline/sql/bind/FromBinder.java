@@ -147,6 +147,9 @@ final class FromBinder {
 
     private Source aliased(Aliased node, Scope lateral) {
         Source source = item(node.item(), lateral);
+        if (node.item() instanceof Join) {
+            outer.binding().spelling().ifPresent(text -> text.names().noteJoin(node, source.names()));
+        }
         Result result = new Result(source.relation(), source.names().columns());
         if (!node.columns().isEmpty()
                 && source.names().tables().keySet().stream().anyMatch(name -> name.contains("."))

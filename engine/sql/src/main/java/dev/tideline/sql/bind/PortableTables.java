@@ -6,6 +6,7 @@ import dev.tideline.sql.syntax.Lexer;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.Star;
+import dev.tideline.sql.tree.FromNode;
 import dev.tideline.sql.tree.FromNode.Aliased;
 import dev.tideline.sql.tree.FromNode.TableName;
 import dev.tideline.sql.tree.QueryNode.Select;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -27,6 +30,8 @@ import java.util.stream.IntStream;
  * See journal/decisions/access/definitions-are-printed-from-their-binding.md.
  */
 final class PortableTables {
+    private static final String LOST_ROW = "a whole row that a dump cannot spell: replace the definition";
+
     private final String query;
     private final List<Token> tokens;
     private final List<TableMention> mentions;
@@ -60,12 +65,18 @@ final class PortableTables {
         mentions.stream()
                 .filter(mention -> uses.isEmpty()
                         ? mention.source().hasOtherColumns()
-                        : mention.source().isReshaped() && mention.isInNamedJoin())
+                        : mention.source().isReshaped()
+                                && mention.namedJoin().isPresent()
+                                && wholeRowsOf(mention).isEmpty())
                 .forEach(mention -> inSubqueries.add(mention.start()));
     }
 
-    /** @param reserved further names that no new alias may have */
-    void respell(Set<String> reserved) {
+    /**
+     * False if a whole row could not be spelled. The text then names a column that does not exist, and cannot be run.
+     *
+     * @param reserved further names that no new alias may have
+     */
+    boolean respell(Set<String> reserved) {
         taken.addAll(reserved);
         if (!uses.isEmpty()
                 && mentions.stream().anyMatch(mention -> mention.source().isAltered())) {
@@ -76,6 +87,10 @@ final class PortableTables {
                     reshapedIn(star).forEach(mention -> inSubqueries.add(mention.start()));
                 }
             }
+            mentions.stream()
+                    .flatMap(mention -> mention.namedJoin().stream())
+                    .sorted(Comparator.comparingInt(join -> join.span().end()))
+                    .forEachOrdered(this::hideLaterColumns);
             uses.forEach(this::respellQualifier);
             for (Use star : stars) {
                 if (!reshapedIn(star).isEmpty()) {
@@ -84,6 +99,63 @@ final class PortableTables {
             }
         }
         mentions.forEach(this::respell);
+        List<Use> lost = mentions.stream()
+                .filter(mention -> inSubqueries.contains(mention.start()))
+                .flatMap(mention -> wholeRowsOf(mention).stream())
+                .toList();
+        lost.forEach(use -> text.replace(use.node().span(), QuotingFunctions.name(LOST_ROW)));
+        return lost.isEmpty();
+    }
+
+    private List<Use> wholeRowsOf(TableMention mention) {
+        return uses.stream()
+                .filter(use -> use.isWholeRow()
+                        && qualifiedBy(use)
+                                .filter(named -> named.start() == mention.start())
+                                .isPresent())
+                .toList();
+    }
+
+    /** A table whose whole row is read must stay a table. So the join around it becomes a subquery of its old columns. */
+    private void hideLaterColumns(Aliased join) {
+        Predicate<TableMention> isInside = mention -> isReshaped(mention)
+                && mention.namedJoin()
+                        .filter(own -> own.span().equals(join.span()))
+                        .isPresent();
+        List<TableMention> inside = mentions.stream().filter(isInside).toList();
+        if (inside.isEmpty()) {
+            return;
+        }
+        Optional<String> outputs = bound.namesIn(join)
+                .flatMap(names -> writtenOut(names.columns(), field -> tableWith(field, names), isInside));
+        if (outputs.isEmpty()) {
+            inside.forEach(mention -> inSubqueries.add(mention.start()));
+            return;
+        }
+        int close = tokenAt(join.item().span().end()) - 1;
+        while (tokens.get(close + 1).is(")")) {
+            close++;
+        }
+        int open = close;
+        for (int depth = 1;
+                depth > 0;
+                depth += tokens.get(open).is(")") ? 1 : tokens.get(open).is("(") ? -1 : 0) {
+            open--;
+        }
+        text.enclose(
+                tokens.get(open).offset(),
+                tokens.get(close).end(),
+                (hasLateralItem(join.item()) ? "LATERAL " : "") + "(SELECT " + outputs.get() + " FROM ",
+                ")");
+    }
+
+    private static boolean hasLateralItem(FromNode item) {
+        return switch (item) {
+            case FromNode.Join join -> hasLateralItem(join.left()) || hasLateralItem(join.right());
+            case Aliased named -> hasLateralItem(named.item());
+            case FromNode.DerivedTable table -> table.lateral();
+            default -> item instanceof FromNode.TableFunction;
+        };
     }
 
     /** An alias takes away the name with a schema, by which the text may tell two tables apart. */
@@ -133,7 +205,7 @@ final class PortableTables {
                         .filter(mention -> hasOutput(mention.select(), star.node()))
                         .toList()
                 : star.fieldsOfTable().flatMap(this::mentionOf).stream().toList();
-        return covered.stream().filter(this::isReshaped).toList();
+        return covered.stream().filter(this::reshapesStars).toList();
     }
 
     private static boolean hasOutput(Select select, SyntaxNode star) {
@@ -149,22 +221,36 @@ final class PortableTables {
         return mention.source().isReshaped() && !inSubqueries.contains(mention.start());
     }
 
-    /** Empty if a column has no name that means only it. */
+    private boolean reshapesStars(TableMention mention) {
+        return isReshaped(mention) && mention.namedJoin().isEmpty();
+    }
+
     private Optional<String> writtenOut(Use star) {
         Names names = star.scope().names();
-        List<Field> fields = shown(star.fieldsOfTable().orElse(names.columns()));
+        return writtenOut(
+                star.fieldsOfTable().orElse(names.columns()),
+                field -> star.table().isEmpty()
+                        ? tableWith(field, names)
+                        : star.fieldsOfTable().map(all -> Map.entry(star.table().getLast(), all)),
+                this::reshapesStars);
+    }
+
+    /** Empty if a column has no name that means only it. */
+    private Optional<String> writtenOut(
+            List<Field> columns,
+            Function<Field, Optional<Map.Entry<String, List<Field>>>> tableOf,
+            Predicate<TableMention> hasLaterColumns) {
+        List<Field> fields = shown(columns);
         List<String> outputs = new ArrayList<>();
         int at = 0;
         while (at < fields.size()) {
             Field field = fields.get(at);
-            Optional<Map.Entry<String, List<Field>>> table = star.table().isEmpty()
-                    ? tableWith(field, names)
-                    : star.fieldsOfTable().map(all -> Map.entry(star.table().getLast(), all));
-            List<Field> beside = shown(table.map(Map.Entry::getValue).orElse(names.columns()));
+            Optional<Map.Entry<String, List<Field>>> table = tableOf.apply(field);
+            List<Field> beside = shown(table.map(Map.Entry::getValue).orElse(columns));
             String qualifier =
                     table.map(own -> QuotingFunctions.name(aliasOf(own)) + ".").orElse("");
             if (table.isPresent()
-                    && mentionOf(beside).filter(this::isReshaped).isEmpty()
+                    && mentionOf(beside).filter(hasLaterColumns).isEmpty()
                     && beside.stream().allMatch(other -> isAmong(other, fields))) {
                 outputs.add(qualifier + "*");
                 at += beside.size();

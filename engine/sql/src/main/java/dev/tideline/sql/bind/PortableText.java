@@ -86,7 +86,7 @@ public final class PortableText {
         });
     }
 
-    /** The WHERE of a policy's query. Empty if its table has been altered, and nothing tells which names mean its row. */
+    /** The WHERE of a policy's query. Empty if its table has been altered, and nothing tells which names mean its row, or if another whole row cannot be spelled. */
     public Optional<String> condition(Function<String, Optional<SourceToday>> sources) {
         return DeepStack.call(() -> {
             int tableStart = ((QueryNode.Select) tree).from().getFirst().span().start();
@@ -99,9 +99,10 @@ public final class PortableText {
                 }
                 new PortableRow(own, names, text).respell(tree, binding.orElseThrow());
             }
-            new PortableTables(query, Objects.requireNonNull(byIsOwn.get(false)), names, uses(), text)
+            boolean isExact = new PortableTables(query, Objects.requireNonNull(byIsOwn.get(false)), names, uses(), text)
                     .respell(Set.of(own.source().name().name()));
-            return Optional.of(text.from(own.name().span().end() + " WHERE ".length()));
+            return Optional.of(text.from(own.name().span().end() + " WHERE ".length()))
+                    .filter(_ -> isExact);
         });
     }
 

@@ -2,6 +2,7 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.OrderedKey;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -11,8 +12,10 @@ import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.WindowCall;
 import dev.tideline.sql.tree.QueryNode.SetOperation;
 import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,17 +38,32 @@ final class SetOperations {
         Set<Reference> outer = new TreeSet<>(Comparator.comparingInt(Reference::column));
         outer.addAll(Decorrelation.outerVariables(left));
         outer.addAll(Decorrelation.outerVariables(right));
-        List<Expression> keys = Decorrelation.keysOf(outer);
+        List<Expression> keys = Decorrelation.keysOf(outer).stream()
+                .map(key -> asHeld(TypedExpression.of(key)).value())
+                .toList();
         requireOwnKeys(
                 keys.stream().map(key -> new Column("", key.type(), true)).toList(),
                 operator.kind() != SetOperation.Kind.UNION || !operator.all());
-        Result both = uncorrelated(operator, Decorrelation.forAll(left, outer), Decorrelation.forAll(right, outer));
+        Result both = uncorrelated(operator, forAll(left, outer), forAll(right, outer));
         int width = left.fields().size();
         List<Expression> ties = IntStream.range(0, keys.size())
                 .<Expression>mapToObj(at ->
                         Expressions.test(Function.NOT_DISTINCT, both.values().get(width + at), keys.get(at)))
                 .toList();
         return new Result(both.relation().withCorrelations(ties), both.fields().subList(0, width));
+    }
+
+    private static Result forAll(Result side, Set<Reference> outer) {
+        Result all = Decorrelation.forAll(side, outer);
+        List<Field> fields = new ArrayList<>(all.fields());
+        fields.subList(side.fields().size(), fields.size())
+                .replaceAll(key -> new Field(key.name(), asHeld(key.term())));
+        return new Result(all.relation(), fields);
+    }
+
+    /** Outer values that differ in their spaces may give different rows. */
+    private static TypedExpression asHeld(TypedExpression key) {
+        return PaddedTextType.holdsSpaces(key.value().type()) ? Coercions.withPadding(key) : key;
     }
 
     private static Result uncorrelated(SetOperation operator, Result left, Result right) {
@@ -59,8 +77,18 @@ final class SetOperations {
             Relation.With groups = Aggregation.byValue(all.relation(), all.values(), List.of());
             return Result.of(groups.relation(), all.names(), groups.values());
         }
-        requireOwnKeys(first.columns(), operator.kind() != SetOperation.Kind.UNION);
+        requireOwnKeys(
+                first.columns().stream()
+                        .filter(column ->
+                                !PaddedTextType.holdsSpaces(column.type().element()))
+                        .toList(),
+                operator.kind() != SetOperation.Kind.UNION);
         boolean intersects = operator.kind() == SetOperation.Kind.INTERSECT;
+        if (operator.kind() != SetOperation.Kind.UNION
+                && !first.types().stream().allMatch(Type::isItsOwnKey)) {
+            Binding binding = left.relation().binding();
+            return byKeys(intersects, operator.all(), Result.of(binding, first), Result.of(binding, second));
+        }
         Plan plan;
         if (operator.kind() == SetOperation.Kind.UNION) {
             List<Plan> branches = new ArrayList<>(branchesOf(first, !operator.all()));
@@ -81,6 +109,40 @@ final class SetOperations {
                     Expression.TRUE);
         }
         return Result.of(left.relation().binding(), plan);
+    }
+
+    /** INTERSECT or EXCEPT of values that may be equal though they are held differently. */
+    private static Result byKeys(boolean intersects, boolean keepsRepeats, Result left, Result right) {
+        Relation.With kept =
+                keepsRepeats ? numbered(left) : Aggregation.byValue(left.relation(), left.values(), List.of());
+        Relation.With others = keepsRepeats ? numbered(right) : new Relation.With(right.relation(), right.values());
+        List<Expression> own = keysOf(kept.values());
+        List<Expression> theirs = keysOf(others.values());
+        Expression same = Expressions.and(IntStream.range(0, own.size())
+                .<Expression>mapToObj(at -> Expressions.test(Function.NOT_DISTINCT, own.get(at), theirs.get(at)))
+                .toList());
+        return Result.of(
+                kept.relation().join(intersects ? JoinKind.SEMI : JoinKind.ANTI, others.relation(), same),
+                left.names(),
+                kept.values().subList(0, left.fields().size()));
+    }
+
+    /** The values, and then each row's number among those that equal it. */
+    private static Relation.With numbered(Result rows) {
+        WindowStep step = new WindowStep(
+                rows.relation().binding(),
+                keysOf(rows.values()),
+                rows.values().stream()
+                        .filter(value -> !value.type().isItsOwnKey())
+                        .map(WindowStep.Key::ascending)
+                        .toList());
+        List<Expression> values = new ArrayList<>(rows.values());
+        values.add(step.position(WindowCall.Position.Kind.ROW_NUMBER));
+        return new Relation.With(step.over(rows.relation()), values);
+    }
+
+    private static List<Expression> keysOf(List<Expression> values) {
+        return values.stream().map(TypedExpression::of).map(Coercions::sortable).toList();
     }
 
     /** A chain of thousands of unions is one step, and not a plan too deep for any stack. */

@@ -1,14 +1,9 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
-import dev.tideline.columns.OrderedKey;
-import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
-import dev.tideline.sql.typing.Coercions;
-import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** Makes aggregates that stand side by side settle ties alike, so that together they describe rows that exist. */
 final class SharedTies {
@@ -35,20 +30,9 @@ final class SharedTies {
         for (Measure other : all.subList(0, all.indexOf(measure) + 1)) {
             if (other.function().equals(measure.function())
                     && other.arguments().getLast().equals(key)) {
-                Expression value = other.arguments().getFirst();
-                orderOf(value).filter(order -> !order.equals(key)).ifPresent(arguments::addFirst);
-                arguments.addFirst(value);
+                arguments.addFirst(other.arguments().getFirst());
             }
         }
         return new Measure(measure.function(), arguments);
-    }
-
-    /** Of a value that does not sort as it is held, such as an enum's label. Packed intervals sort as they should, and a document's key may be too long to make. */
-    private static Optional<Expression> orderOf(Expression value) {
-        return value.type().key() instanceof OrderedKey.Derived
-                        && !value.type().equals(Type.INTERVAL)
-                        && value.type().kind() != Type.Kind.JSONB
-                ? Optional.of(Coercions.sortable(TypedExpression.of(value)))
-                : Optional.empty();
     }
 }

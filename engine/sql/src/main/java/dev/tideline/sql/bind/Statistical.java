@@ -121,10 +121,6 @@ final class Statistical {
     static Measure mostFrequent(Measure mode, Expression value, Expression count) {
         boolean least = mode.function() == BuiltIn.MIN;
         Expression rank = least ? new Call(Function.NEGATE, List.of(count), Type.BIGINT) : count;
-        return new Measure(
-                least ? BuiltIn.ARG_MIN : BuiltIn.ARG_MAX,
-                value.type().isItsOwnKey()
-                        ? List.of(value, rank)
-                        : List.of(value, Coercions.sortable(TypedExpression.of(value)), rank));
+        return new Measure(least ? BuiltIn.ARG_MIN : BuiltIn.ARG_MAX, List.of(value, rank));
     }
 }

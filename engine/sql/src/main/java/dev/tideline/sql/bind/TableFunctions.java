@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.plan.Expression.Call;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
@@ -179,10 +180,18 @@ final class TableFunctions {
 
     /** The rows, each once for each element. The values are the elements, and then their place. */
     static Relation.With unnest(SyntaxNode text, Relation rows, List<Expression> arrays) {
-        Relation.With computed = rows.compute(arrays);
+        List<Expression> given = new ArrayList<>(arrays);
+        List<Integer> series = new ArrayList<>();
+        for (int at = 0; at < given.size(); at++) {
+            if (given.get(at) instanceof Call call && call.function() == dev.tideline.plan.Function.GENERATE_SERIES) {
+                given.set(at, new Call(dev.tideline.plan.Function.SERIES_BOUNDS, call.arguments(), call.type()));
+                series.add(at);
+            }
+        }
+        Relation.With computed = rows.compute(given);
         Relation input = computed.relation();
         Plan plan = new Plan.Unnest(
-                input.plan(), computed.values().stream().map(input::position).toList());
+                input.plan(), computed.values().stream().map(input::position).toList(), List.copyOf(series));
         List<Reference> all = new ArrayList<>(input.variables());
         plan.types().stream()
                 .skip(all.size())

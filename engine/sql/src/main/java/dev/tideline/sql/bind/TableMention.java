@@ -22,7 +22,7 @@ import java.util.function.Function;
  * A place where a stored text names a table or a view.
  *
  * @param select whose FROM it is in
- * @param isInNamedJoin whether a join around it has an alias, which makes the join's columns one relation's
+ * @param namedJoin the innermost join around it that has an alias, which makes the join's columns one relation's
  */
 record TableMention(
         TableName name,
@@ -30,7 +30,7 @@ record TableMention(
         Optional<Aliased> alias,
         Optional<Sampled> sample,
         QueryNode.Select select,
-        boolean isInNamedJoin) {
+        Optional<Aliased> namedJoin) {
 
     /** Leaves out the names of WITH queries. */
     static List<TableMention> in(QueryNode tree, Function<String, Optional<SourceToday>> sources) {
@@ -90,13 +90,14 @@ record TableMention(
     private static TableMention of(TableName name, SourceToday source, Deque<SyntaxNode> around) {
         Optional<Aliased> alias = Optional.empty();
         Optional<Sampled> sample = Optional.empty();
-        boolean isInNamedJoin = false;
+        Optional<Aliased> namedJoin = Optional.empty();
         for (SyntaxNode outer : around) {
             switch (outer) {
                 case QueryNode.Select select -> {
-                    return new TableMention(name, source, alias, sample, select, isInNamedJoin);
+                    return new TableMention(name, source, alias, sample, select, namedJoin);
                 }
-                case Aliased named when named.item() instanceof FromNode.Join -> isInNamedJoin = true;
+                case Aliased named
+                when named.item() instanceof FromNode.Join -> namedJoin = namedJoin.or(() -> Optional.of(named));
                 case Aliased named -> alias = Optional.of(named);
                 case Sampled sampled -> sample = Optional.of(sampled);
                 default -> {}

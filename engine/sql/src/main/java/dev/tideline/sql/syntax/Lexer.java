@@ -1,5 +1,6 @@
 package dev.tideline.sql.syntax;
 
+import java.util.function.Consumer;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -48,6 +49,14 @@ public final class Lexer {
             tokens.add(lexer.placed());
         } while (tokens.getLast().kind() != Kind.END);
         return tokens;
+    }
+
+    /** Gives each token in turn, and keeps none. */
+    public static void forEachToken(String text, Consumer<Token> action) {
+        Lexer lexer = new Lexer(text);
+        for (lexer.skipSpace(); lexer.at < text.length(); lexer.skipSpace()) {
+            action.accept(lexer.placed());
+        }
     }
 
     private Token placed() {

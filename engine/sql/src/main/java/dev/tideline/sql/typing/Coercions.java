@@ -3,6 +3,7 @@ package dev.tideline.sql.typing;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.OrderedKey;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.PlaceLimit;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -127,10 +128,9 @@ public final class Coercions {
         if (first.kind() != Type.Kind.BPCHAR || terms.stream().allMatch(term -> hasLengthOf(first, term))) {
             return terms;
         }
-        Type unpadded = Type.of(Type.Kind.BPCHAR, 0, 0);
         return terms.stream()
                 .map(term -> term.is(Type.Kind.BPCHAR) || term.is(Type.Kind.TEXT)
-                        ? term.map(text -> cast(text, unpadded))
+                        ? term.map(text -> cast(text, PaddedTextType.MIXED))
                         : term)
                 .toList();
     }
@@ -340,6 +340,9 @@ public final class Coercions {
     public static TypedExpression withPadding(TypedExpression term) {
         if (!term.is(Type.Kind.BPCHAR)) {
             return term;
+        }
+        if (PaddedTextType.holdsSpaces(term.value().type())) {
+            return term.map(value -> new Call(Function.WITH_SPACES, List.of(value), Type.TEXT));
         }
         TypedExpression text = term.map(value -> cast(value, Type.TEXT));
         Expression width = new Call(

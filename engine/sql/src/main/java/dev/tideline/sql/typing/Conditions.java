@@ -7,6 +7,7 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -103,9 +104,9 @@ public final class Conditions {
     private static List<TypedExpression> withoutPadding(List<TypedExpression> terms) {
         return terms.stream()
                 .filter(term -> term.is(Type.Kind.BPCHAR))
-                .findFirst()
+                .max(Comparator.comparingInt(term -> term.value().type().precision()))
                 .map(padded -> terms.stream()
-                        .map(term -> term.is(Type.Kind.TEXT)
+                        .map(term -> term.is(Type.Kind.TEXT) || term.is(Type.Kind.BPCHAR)
                                 ? term.map(text ->
                                         Coercions.cast(text, padded.value().type()))
                                 : term)

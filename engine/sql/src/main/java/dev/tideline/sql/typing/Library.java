@@ -5,6 +5,7 @@ import dev.tideline.columns.InfiniteTimes;
 import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.PackedArray;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -176,6 +177,11 @@ public final class Library {
                 String function = name.toUpperCase(Locale.ROOT);
                 List<Expression> values = Coercions.unify(arguments, function);
                 Type type = values.getFirst().type();
+                if (!name.equals("coalesce") && PaddedTextType.holdsSpaces(type)) {
+                    List<Expression> signed = new ArrayList<>(values);
+                    signed.addFirst(Literals.bigint(name.equals("greatest") ? 1 : -1));
+                    yield TypedExpression.of(new Call(Function.PADDED_EXTREME, signed, type));
+                }
                 if (!name.equals("coalesce") && !type.isItsOwnKey() && !type.equals(Type.INTERVAL)) {
                     throw SqlException.notSupported(function + " of " + type);
                 }
@@ -240,6 +246,8 @@ public final class Library {
                     : Coercions.cast(result, Type.DOUBLE);
         } else if (other.isDecimal() && result.type().isInteger()) {
             result = Coercions.unify(List.of(value, other), "NULLIF").getFirst();
+        } else if (other.is(Type.Kind.TEXT) && value.is(Type.Kind.BPCHAR)) {
+            result = Coercions.cast(result, Type.TEXT);
         }
         Expression same = Conditions.compare(Function.EQUAL, value, other);
         // PostgreSQL compares a VARCHAR(n) as a TEXT, and gives it back as one.

@@ -1,6 +1,7 @@
 package dev.tideline.sql.typing;
 
 import dev.tideline.columns.Numerics;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Type.Kind;
 import java.util.Optional;
@@ -68,7 +69,7 @@ public final class Types {
             return Optional.of(Type.GEOGRAPHY);
         }
         if (left.kind() == Kind.BPCHAR && right.kind() == Kind.BPCHAR) {
-            return Optional.of(left.precision() > right.precision() ? left : right);
+            return Optional.of(PaddedTextType.MIXED);
         }
         // Clients are told that an enum is a text, so that is how they send one.
         if (Set.of(left, right).contains(Type.TEXT) && (left.kind() == Kind.ENUM || right.kind() == Kind.ENUM)) {

@@ -7,15 +7,15 @@ import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.sql.tree.Span;
 import org.jspecify.annotations.Nullable;
 
-/** Spells what two forms meant up to 0171020f. They changed with no new dialect, so only a trial tells which a view means. */
+/** Spells what two forms meant up to 0171020f. */
 public final class OldSelects {
     private static final String ROW = "row";
 
     private OldSelects() {}
 
     /** A subquery that starts with a star gave its output no name, and {@code GROUP BY ROW(...)} was a list of keys. */
-    public static String respelled(String query) {
-        TextEdits text = new TextEdits(query, false);
+    public static String respelled(String query, boolean hasOldGrammar) {
+        TextEdits text = new TextEdits(query, hasOldGrammar);
         for (SelectItem item : text.find(SelectItem.class)) {
             if (item.alias() == null && isNamedByStar(item.value())) {
                 text.enclose(item.span(), "", " AS \"?column?\"");

@@ -80,7 +80,12 @@ public final class ViewUpgrade {
             Planner.Context context,
             UnaryOperator<Expression> folder) {
         return DeepStack.call(() -> unlessRefused(() -> {
-            String rounded = OldConstants.withRoundedDoubles(query, dialect <= Dialects.IMITATED_ZONES);
+            boolean hasOldGrammar = dialect <= Dialects.IMITATED_ZONES;
+            String unnamed = OldSelects.respelled(query, hasOldGrammar);
+            if (dialect == Dialects.UNNAMED_STARS) {
+                return new Kept(unnamed);
+            }
+            String rounded = OldConstants.withRoundedDoubles(unnamed, hasOldGrammar);
             if (dialect == Dialects.ROUNDED_DOUBLES) {
                 return new Kept(rounded);
             }

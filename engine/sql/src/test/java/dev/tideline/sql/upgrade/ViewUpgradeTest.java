@@ -119,6 +119,15 @@ class ViewUpgradeTest {
     }
 
     @Test
+    void aStarNamesNoSubqueryInAnyEarlierDialect() {
+        String query = "SELECT n FROM t NATURAL JOIN (SELECT (SELECT * FROM (SELECT n FROM t) one)%s) y";
+        for (int dialect : List.of(Dialects.INTEGER_SUMS, Dialects.IMITATED_ZONES, Dialects.UNNAMED_STARS)) {
+            assertThat(upgrade(query.formatted(""), dialect, Type.BIGINT))
+                    .isEqualTo(new Kept(query.formatted(" AS \"?column?\"")));
+        }
+    }
+
+    @Test
     void aViewThatNoLongerBindsIsLost() {
         assertThat(upgrade("SELECT gone FROM system.queries", Dialects.IMITATED_ZONES, Type.BIGINT))
                 .isInstanceOf(Lost.class);

@@ -64,11 +64,42 @@ class ConstantsTest {
     }
 
     @Test
-    @KnownIssue(name = "arg-max-of-a-large-jsonb-fails", failsWith = "the greatest of the tied")
     void aTieInArgMaxGoesToTheGreatestDocument() throws SQLException {
         assertThat(CLUSTER.query(0, "SELECT arg_max(body::jsonb, k) FROM (VALUES ('9', 1), ('10', 1)) v (body, k)"))
                 .as("the greatest of the tied")
                 .containsExactly("10");
+        assertThat(CLUSTER.query(0, """
+                        SELECT arg_min(body::jsonb, k), arg_min(n, k), arg_max(body::jsonb, k), arg_max(n, k)
+                        FROM (VALUES ('9', 1, 1), ('10', 1, 2), ('[]', 1, 3), ('"a"', 1, 4)) v (body, k, n)"""))
+                .containsExactly("[]|3|10|2");
+    }
+
+    @Test
+    void aLargeDocumentMayTieWithMany() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE tied (body jsonb)");
+        try (Connection connection = CLUSTER.connect(0);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO tied VALUES (?::jsonb)")) {
+            insert.setString(1, "[" + "1,".repeat(1_300_000) + "1]");
+            insert.execute();
+        }
+        CLUSTER.execute(0, "INSERT INTO tied SELECT jsonb_build_array(n) FROM generate_series(2, 50000) n");
+        assertThat(CLUSTER.query(0, "SELECT jsonb_array_length(arg_max(body, 1)), arg_min(body, 1) FROM tied"))
+                .containsExactly("1300001|[2]");
+    }
+
+    @Test
+    void aLongStringIsNotChargedByItsWords() throws SQLException {
+        String words = "1 2,".repeat(1 << 18);
+        assertThat(CLUSTER.query(0, "SELECT /* it's long */ length('" + words + "')")).containsExactly("1048576");
+        assertFails(
+                "53200",
+                () -> CLUSTER.execute(
+                        0, "CREATE FUNCTION long_body() RETURNS int[] LANGUAGE sql AS 'SELECT ARRAY[" + "1,".repeat(1 << 20) + "1]'"));
+    }
+
+    @Test
+    void aMixOfLengthsHasNoKey() {
+        assertFails("0A000", () -> CLUSTER.execute(0, "CREATE TABLE keyed_mix (code bpchar PRIMARY KEY)"));
     }
 
     @Test
@@ -92,20 +123,24 @@ class ConstantsTest {
     }
 
     @Test
-    @KnownIssue(name = "mixed-lengths-lose-their-padding", failsWith = "a.")
     void aPaddedTextKeepsItsPaddingBesideAText() throws SQLException {
         assertThat(CLUSTER.query(0, "SELECT concat(coalesce('a'::char(4), 'none'::text), '.')"))
                 .containsExactly("a   .");
     }
 
     @Test
-    @KnownIssue(name = "long-series-in-a-select-list-gets-53200", failsWith = "too many values for one row")
     void aLongSeriesMayStandInASelectList() throws SQLException {
         assertThat(
                         CLUSTER.query(
                                 0,
                                 "SELECT count(x) FROM (SELECT generate_series(1, n) AS x FROM (VALUES (1), (20000000)) v (n)) s"))
                 .containsExactly("20000001");
+        assertThat(CLUSTER.query(0, """
+                        SELECT count(*), count(y), sum(x), max(z)
+                        FROM (SELECT generate_series(500000, 1, -1) x, unnest('{a,b}'::text[]) y, generate_series(1, 400000) z) s"""))
+                .containsExactly("500000|2|125000250000|400000");
+        assertThat(CLUSTER.query(0, "SELECT max(place) FROM generate_series(2, 2000000, 2) WITH ORDINALITY s (n, place)"))
+                .containsExactly("1000000");
     }
 
     @Test

@@ -22,7 +22,6 @@ class OpenCatalogIssuesTest {
     private static final TestCluster CLUSTER = TestCluster.start(1, "1g");
 
     @Test
-    @KnownIssue(name = "aliased-join-keeps-an-old-whole-row", failsWith = "rows of the printed view")
     void aPrintedViewHasTheWholeRowsThatTheViewHas() throws SQLException {
         CLUSTER.execute(
                 0,
@@ -32,6 +31,17 @@ class OpenCatalogIssuesTest {
         String printed =
                 CLUSTER.query(0, "SELECT pg_get_viewdef('pairs'::regclass)").getFirst();
         assertThat(CLUSTER.query(0, printed)).as("rows of the printed view").isEqualTo(CLUSTER.query(0, "TABLE pairs"));
+    }
+
+    @Test
+    void oneWhoseWholeRowCannotBeSpelledDoesNotRun() throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE twice AS SELECT 1 AS x, 2 AS y",
+                "CREATE VIEW unspelled AS SELECT whole FROM (SELECT *, to_jsonb(t) AS whole FROM twice t (z, z)) s",
+                "ALTER TABLE twice ADD later int DEFAULT 3");
+        String printed = CLUSTER.query(0, "SELECT pg_get_viewdef('unspelled'::regclass)").getFirst();
+        TestCluster.assertFails("42703", () -> CLUSTER.query(0, printed));
     }
 
     @Test

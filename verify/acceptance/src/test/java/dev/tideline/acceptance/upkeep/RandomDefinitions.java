@@ -52,7 +52,10 @@ final class RandomDefinitions {
             "SELECT to_jsonb(e) FROM {A} e",
             "SELECT *, to_jsonb({a}) AS whole FROM {A}",
             "SELECT to_jsonb({A}.*) FROM {A} LEFT JOIN {C} ON {A}.{a.id} = {C}.{c.id}",
-            "SELECT jsonb_agg(e ORDER BY y) FROM {A} e (y)");
+            "SELECT jsonb_agg(e ORDER BY y) FROM {A} e (y)",
+            "SELECT j.*, to_jsonb(j) FROM ({A} e JOIN {B} f ON length(to_jsonb(e)::text) < 60) j (p, q, r, s, t, u, v)",
+            "SELECT * FROM (({A} e JOIN {B} f USING ({a.region})) CROSS JOIN LATERAL (SELECT to_jsonb(e) AS whole) w) j (p, q, r, s, t, u, v)",
+            "SELECT * FROM {C} g, (({A} e CROSS JOIN LATERAL (SELECT to_jsonb(e), g.{c.id}) w (p, q)) i JOIN {B} f ON to_jsonb(f) <> p) j (i1, i2, i3, i4, i5, i6, i7, i8, i9)");
 
     private static final List<String> CONDITIONS = List.of(
             "{a.kg} < 30",
