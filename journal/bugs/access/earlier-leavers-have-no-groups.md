@@ -1,6 +1,6 @@
 # Those who left under b35764360 have no groups to keep
 
-Status: open
+Status: no fix
 
 In short: Their views still fail.
 
@@ -10,6 +10,6 @@ In short: Their views still fail.
 
 **Cause.** That release forgot a leaver's groups, so [the fix](leavers-views-stop-working-for-everyone.md) has none to keep.
 
-**Not tried.** Neither the catalog nor the directory has them any more.
+**Why it cannot be mended.** Neither the catalog nor the directory has them any more, and a guess would give her views rights that she may never have had. The views failed under b35764360 too, so the upgrade changes no answer.
 
 **Test.** None: it needs a new archive of b35764360.

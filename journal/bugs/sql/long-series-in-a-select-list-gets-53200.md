@@ -1,14 +1,15 @@
-# A long series in a select list gets 53200
+# A long series in a select list got 53200
 
-Status: open
+Status: fixed
 
-In short: each row's series is made as one array.
+In short: `unnest` now counts a series out, and needs no array of it.
 
-2027-01-10. An independent model review of the manual found this written there as a limit. `SELECT generate_series(1, n) FROM t` may get `53200` once `n` is over 300,000. A lone series with constant bounds does not.
+2027-01-10. An independent model review of the manual found this written there as a limit. `SELECT generate_series(1, n) FROM t` could get `53200` once `n` was over 300,000. So could a series `WITH ORDINALITY`.
 
-**Cause.** It is `unnest` of an array, which may have 4 MB.
+**Cause.** It was `unnest` of an array, which may have 4 MB.
 
-**Why it stays.** No cure has been built. The recursion that serves other types takes a round for each value, so it would slow every short series. Two levels of `unnest`, the first over the starts of pieces, would do for a lone call, but not for calls that go in step.
-The cure is an `unnest` that counts, and needs no array.
+**Fix.** The step is told which of its arrays hold only a start, a stop and a step. A step of zero still fails in an expression, so a row that nobody asks for hides it as before.
 
-**Test.** `ConstantsTest.aLongSeriesMayStandInASelectList`, expected to fail.
+**Not chosen.** The recursion that serves other types takes a round for each value. Two levels of `unnest` would slow every short series.
+
+**Test.** `ConstantsTest.aLongSeriesMayStandInASelectList`, and the end of `functions.sql` for the ends of the integers.

@@ -1,14 +1,24 @@
-# A mix of lengths loses its padding
+# A mix of lengths lost its padding
 
-Status: open
+Status: fixed
 
-In short: a value holds no padding, so an expression has one length.
+In short: a `CHAR` of no length now holds its spaces, and has a key without them.
 
-2027-01-10. An independent model review found that `concat(coalesce(c, 'x'), '.')` lacks the padding of the `CHAR(4)` column `c`. So does a `UNION` or `CASE` of it with a text. Comparisons and groups are right. What is shown, `LIKE`, `concat` and `octet_length` are not.
+2027-01-10. An independent model review found that `concat(coalesce(c, 'x'), '.')` lacked the padding of the `CHAR(4)` column `c`. So did a `UNION` or `CASE` of it with a text.
 
-**Cause.** A `CHAR(n)` is held without its last spaces, so that it is its own key, and its type adds them again. A mix is a `CHAR` of no length, which adds none.
+**Cause.** A `CHAR(n)` is held without its last spaces, so that it is its own key, and its type adds them again. A mix is a `CHAR` of no length, which added none. Padding the mix to `n` was [the earlier bug](enums-and-padded-texts-lost-their-meaning.md).
 
-**Why it stays.** No cure has been built. Padding the mix to `n` was [the earlier bug](enums-and-padded-texts-lost-their-meaning.md), and so was making it a padded `TEXT`, whose comparisons count the spaces.
-The cure is a `CHAR` of no length that holds its spaces and has a derived key, as an enum has. That changes how such a column is stored, hashed and bounded.
+**Fix.** That type has a derived key, as an enum has. A cast to it pads, and one from it trims. `INTERSECT`, `EXCEPT`, `greatest` and `least` had refused derived keys, and now take this one. `CHAR(n)` itself is as it was.
 
-**Test.** `ConstantsTest.aPaddedTextKeepsItsPaddingBesideAText`, expected to fail.
+Comparing fifty statements with PostgreSQL 15 found these twins:
+
+| form | was | now |
+|---|---|---|
+| `CASE` | its first branch chose between `CHAR` and `TEXT` | its `ELSE` does |
+| arrays of two lengths, joined or in a `coalesce`; `array_append` of a constant | padded to the longer | each keeps its own |
+| a function's `char[]` argument | lost its padding | keeps it |
+| `nullif` of a `CHAR(n)` and a `TEXT` | padded | a `TEXT`. PostgreSQL pads beside a `VARCHAR`, which no expression here can tell from a `TEXT`. |
+
+**Test.** The second half of `padded-text.sql`, and `ConstantsTest.aPaddedTextKeepsItsPaddingBesideAText`.
+
+**Cost.** A mix is padded and trimmed row by row, and a `BPCHAR` column skips no segments. It is refused in a key, a percentile and a recursion's `UNION`. No release had the type, but a log of revision 14 may have such a key, so the catalog still takes one, and writes trim its column.

@@ -14,4 +14,4 @@ In short: two forms changed their meaning, and the dialect stayed.
 
 **Test.** `OldSelectsTest`, with each release's own answers.
 
-**Cost.** Each node parses each view once more. If both meanings fit alike, today's holds, which [can be wrong](upgrade-from-0171020f-silently-changes-a-view.md).
+**Cost.** Each node parses each view once more. If both meanings fit alike, today's holds. So the trial is now [only for views that b35764360 has read](upgrade-from-0171020f-silently-changes-a-view.md).

@@ -17,7 +17,7 @@ In short: the catalog shows a stored text as it was written, and changes only wh
 What an alias cannot do is told by binding the text once (`BoundNames`): which stars to write out, which qualifiers meant a table that now needs an alias, and which names mean a policy's own row, whose table can have none.
 If that binding passes over a name, a view gets subqueries, and a policy whose table has been altered is shown as `false`.
 
-A table inside a join that has an alias, or beneath a star over columns that share a name, becomes a subquery. Its whole row there has its old columns.
+A table inside a join that has an alias, or beneath a star over columns that share a name, becomes a subquery, [unless its whole row is read](../../bugs/access/aliased-join-keeps-an-old-whole-row.md).
 
 ## Cost
 Each node binds each view once, and again when what it reads is altered. The text is kept, since pg_dump asks for every view's once for each view.

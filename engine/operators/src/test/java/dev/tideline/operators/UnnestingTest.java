@@ -58,7 +58,9 @@ class UnnestingTest {
         Sink withoutArrays =
                 Sink.of(batch -> out.accept(new Batch(batch.size(), batch.columns(List.of(0, 2, 3)))), out::finish);
         LongVector numbers = new LongVector(LongStream.range(0, rows).toArray(), null, rows);
-        new Unnesting(new Plan.Unnest(RandomRows.input(List.of(Type.BIGINT, type)), List.of(1), List.of()), withoutArrays)
+        new Unnesting(
+                        new Plan.Unnest(RandomRows.input(List.of(Type.BIGINT, type)), List.of(1), List.of()),
+                        withoutArrays)
                 .accept(new Batch(rows, List.of(numbers, packed.build().gather(chosen, rows))));
 
         assertThat(out.rows()).isEqualTo(expected);

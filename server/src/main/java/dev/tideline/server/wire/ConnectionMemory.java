@@ -1,13 +1,13 @@
 package dev.tideline.server.wire;
 
-import dev.tideline.sql.syntax.Token;
-import dev.tideline.sql.syntax.Lexer;
-import java.util.function.Consumer;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.access.FairShares;
+import dev.tideline.sql.syntax.Lexer;
+import dev.tideline.sql.syntax.Token;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**

@@ -168,7 +168,8 @@ final class PruneColumns {
         BitSet used = new BitSet();
         wanted.stream().filter(column -> column < width).forEach(used::set);
         List<Integer> read = with(used, unnest.arrays());
-        Plan pruned = new Plan.Unnest(keep(unnest.input(), read), Lists.map(unnest.arrays(), read::indexOf), unnest.series());
+        Plan pruned =
+                new Plan.Unnest(keep(unnest.input(), read), Lists.map(unnest.arrays(), read::indexOf), unnest.series());
         return narrow(pruned, Lists.join(read, Plans.positions(width, Plans.width(unnest))), wanted);
     }
 

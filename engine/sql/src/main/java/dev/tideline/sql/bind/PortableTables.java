@@ -107,12 +107,19 @@ final class PortableTables {
         return lost.isEmpty();
     }
 
+    /** Not those of a join around it, which has others' columns too. */
     private List<Use> wholeRowsOf(TableMention mention) {
+        String name = mention.alias().map(Aliased::alias).orElse(mention.shortName());
         return uses.stream()
                 .filter(use -> use.isWholeRow()
-                        && qualifiedBy(use)
-                                .filter(named -> named.start() == mention.start())
-                                .isPresent())
+                        && !use.table().isEmpty()
+                        && use.table().getLast().equals(name)
+                        && use.fieldsOfTable().stream()
+                                .flatMap(fields -> shown(fields).stream())
+                                .map(field -> bound.originOf(field)
+                                        .map(place -> place.span().start()))
+                                .collect(Collectors.toSet())
+                                .equals(Set.of(Optional.of(mention.start()))))
                 .toList();
     }
 

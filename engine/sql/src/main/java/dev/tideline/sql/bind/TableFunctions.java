@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.plan.Expression.Call;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
@@ -9,6 +8,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Plan;

@@ -1,12 +1,12 @@
 package dev.tideline.sql.syntax;
 
-import java.util.function.Consumer;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Cuts text into tokens by PostgreSQL's rules. */
 public final class Lexer {

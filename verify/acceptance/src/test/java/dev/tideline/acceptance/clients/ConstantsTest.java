@@ -70,8 +70,7 @@ class ConstantsTest {
                 .containsExactly("10");
         assertThat(CLUSTER.query(0, """
                         SELECT arg_min(body::jsonb, k), arg_min(n, k), arg_max(body::jsonb, k), arg_max(n, k)
-                        FROM (VALUES ('9', 1, 1), ('10', 1, 2), ('[]', 1, 3), ('"a"', 1, 4)) v (body, k, n)"""))
-                .containsExactly("[]|3|10|2");
+                        FROM (VALUES ('9', 1, 1), ('10', 1, 2), ('[]', 1, 3), ('"a"', 1, 4)) v (body, k, n)""")).containsExactly("[]|3|10|2");
     }
 
     @Test
@@ -90,11 +89,14 @@ class ConstantsTest {
     @Test
     void aLongStringIsNotChargedByItsWords() throws SQLException {
         String words = "1 2,".repeat(1 << 18);
-        assertThat(CLUSTER.query(0, "SELECT /* it's long */ length('" + words + "')")).containsExactly("1048576");
+        assertThat(CLUSTER.query(0, "SELECT /* it's long */ length('" + words + "')"))
+                .containsExactly("1048576");
         assertFails(
                 "53200",
                 () -> CLUSTER.execute(
-                        0, "CREATE FUNCTION long_body() RETURNS int[] LANGUAGE sql AS 'SELECT ARRAY[" + "1,".repeat(1 << 20) + "1]'"));
+                        0,
+                        "CREATE FUNCTION long_body() RETURNS int[] LANGUAGE sql AS 'SELECT ARRAY["
+                                + "1,".repeat(1 << 20) + "1]'"));
     }
 
     @Test
@@ -137,9 +139,9 @@ class ConstantsTest {
                 .containsExactly("20000001");
         assertThat(CLUSTER.query(0, """
                         SELECT count(*), count(y), sum(x), max(z)
-                        FROM (SELECT generate_series(500000, 1, -1) x, unnest('{a,b}'::text[]) y, generate_series(1, 400000) z) s"""))
-                .containsExactly("500000|2|125000250000|400000");
-        assertThat(CLUSTER.query(0, "SELECT max(place) FROM generate_series(2, 2000000, 2) WITH ORDINALITY s (n, place)"))
+                        FROM (SELECT generate_series(500000, 1, -1) x, unnest('{a,b}'::text[]) y, generate_series(1, 400000) z) s""")).containsExactly("500000|2|125000250000|400000");
+        assertThat(CLUSTER.query(
+                        0, "SELECT max(place) FROM generate_series(2, 2000000, 2) WITH ORDINALITY s (n, place)"))
                 .containsExactly("1000000");
     }
 

@@ -40,7 +40,8 @@ class OpenCatalogIssuesTest {
                 "CREATE TABLE twice AS SELECT 1 AS x, 2 AS y",
                 "CREATE VIEW unspelled AS SELECT whole FROM (SELECT *, to_jsonb(t) AS whole FROM twice t (z, z)) s",
                 "ALTER TABLE twice ADD later int DEFAULT 3");
-        String printed = CLUSTER.query(0, "SELECT pg_get_viewdef('unspelled'::regclass)").getFirst();
+        String printed =
+                CLUSTER.query(0, "SELECT pg_get_viewdef('unspelled'::regclass)").getFirst();
         TestCluster.assertFails("42703", () -> CLUSTER.query(0, printed));
     }
 

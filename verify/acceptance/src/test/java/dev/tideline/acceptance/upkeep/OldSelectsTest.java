@@ -1,6 +1,5 @@
 package dev.tideline.acceptance.upkeep;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,22 +54,23 @@ class OldSelectsTest {
 
     private static void unpack(String name, Path folder) {
         String archive = "src/test/resources/formats/" + name + ".tar.xz";
-        assertThat(Finished.run("", "tar", "-xf", archive, "-C", folder.toString()).exitCode()).isZero();
+        assertThat(Finished.run("", "tar", "-xf", archive, "-C", folder.toString())
+                        .exitCode())
+                .isZero();
     }
 
     /** Before and after a dump. */
     private static void assertOldAnswers(TestCluster cluster) throws SQLException {
-            List<String> answers = cluster.query(0, "TABLE answers");
-            assertThat(answers).hasSizeGreaterThanOrEqualTo(5);
-            assertThat(answersNow(cluster, answers)).isEqualTo(answers);
-            assertThat(cluster.query(0, "SELECT problem FROM system.old_views WHERE problem IS NOT NULL"))
-                    .isEmpty();
+        List<String> answers = cluster.query(0, "TABLE answers");
+        assertThat(answers).hasSizeGreaterThanOrEqualTo(5);
+        assertThat(answersNow(cluster, answers)).isEqualTo(answers);
+        assertThat(cluster.query(0, "SELECT problem FROM system.old_views WHERE problem IS NOT NULL"))
+                .isEmpty();
 
-            String dump = Finished.run("", "pg_dump", "--clean", cluster.url(0)).output();
-            assertThat(dump).contains("CREATE VIEW");
-            assertThat(Finished.run(dump, "psql", "-Xq", cluster.url(0)).errors())
-                    .isEmpty();
-            assertThat(answersNow(cluster, answers)).isEqualTo(answers);
+        String dump = Finished.run("", "pg_dump", "--clean", cluster.url(0)).output();
+        assertThat(dump).contains("CREATE VIEW");
+        assertThat(Finished.run(dump, "psql", "-Xq", cluster.url(0)).errors()).isEmpty();
+        assertThat(answersNow(cluster, answers)).isEqualTo(answers);
     }
 
     private static List<String> answersNow(TestCluster cluster, List<String> answers) {
