@@ -9,7 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -36,7 +37,13 @@ public final class DiskWatch {
     private static final int STEPS = 16;
 
     private static final long MINUTE = TimeUnit.MINUTES.toNanos(1);
-    private static final Executor THREADS = Executors.newCachedThreadPool(
+    /** Idle ones soon end, since each costs a node that is stopped in bursts a part of every turn. */
+    private static final Executor THREADS = new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            2,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
             Thread.ofPlatform().name("disk").daemon().factory());
 
     private static final BusyTime BUSY = new BusyTime();

@@ -7,6 +7,7 @@ import dev.tideline.catalog.state.Deletion;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
+import dev.tideline.transport.ShortTurns;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,7 +41,11 @@ public final class LocalCatalog {
     private record Mark(long version, long insertions) {}
 
     /** An entry, and the version that it made. */
-    private record Link(byte[] entry, Tip tip, boolean isRoutine) {}
+    private record Link(byte[] entry, Tip tip, boolean isRoutine, boolean keptDefinitions) {
+        Link(byte[] entry, History made) {
+            this(entry, made.tip(), made.isRoutine(), made.keptDefinitions());
+        }
+    }
 
     /** By the version that each made, with no gaps. */
     private final ConcurrentSkipListMap<Long, Link> tail = new ConcurrentSkipListMap<>();
@@ -59,11 +64,17 @@ public final class LocalCatalog {
     private volatile History history = History.EMPTY;
     private volatile long eraOfLeader;
     private volatile long lastPressing;
+    private volatile long lastDefinition;
     private long tailBytes;
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
 
     public LocalCatalog(Bookmark bookmarkAtStart) {
         this.bookmarkAtStart = bookmarkAtStart;
+    }
+
+    /** An empty copy for what comes off this node's disk, which must give what the node saw before it started. */
+    public LocalCatalog forReplay() {
+        return new LocalCatalog(bookmarkAtStart);
     }
 
     public History history() {
@@ -81,6 +92,11 @@ public final class LocalCatalog {
     /** The latest version that was not made by a {@linkplain History#isRoutine routine} entry. */
     long lastPressing() {
         return lastPressing;
+    }
+
+    /** No version after this one, up to any that has been seen here, has changed a definition, a user or a lock. */
+    long lastDefinition() {
+        return lastDefinition;
     }
 
     public RecentDeletions recentDeletions() {
@@ -238,8 +254,12 @@ public final class LocalCatalog {
             for (byte[] entry : deltas.entries()
                     .subList(
                             (int) (version() - deltas.after()), deltas.entries().size())) {
+                ShortTurns.giveWay();
                 next = next.apply(Entry.CODEC.decode(entry));
-                links.add(new Link(entry, next.tip(), next.isRoutine()));
+                if (!isAsBefore(next.tip())) {
+                    return false;
+                }
+                links.add(new Link(entry, next));
                 deleted.add(next.deletions());
                 if (!next.insertions().isEmpty()) {
                     inserting.add(next);
@@ -267,6 +287,7 @@ public final class LocalCatalog {
 
     /** Takes an entry from this node's own Raft log, unless a peer brought it first. False if the peer brought another. */
     public boolean applyLogged(long version, byte[] bytes) {
+        ShortTurns.giveWay();
         Entry entry = Entry.CODEC.decode(bytes);
         synchronized (this) {
             if (version <= version()) {
@@ -278,12 +299,31 @@ public final class LocalCatalog {
                 return false;
             }
             History next = history.apply(entry);
-            remember(new Link(bytes, next.tip(), next.isRoutine()), next.deletions());
+            if (!isAsBefore(next.tip())) {
+                return false;
+            }
+            remember(new Link(bytes, next), next.deletions());
             recentInsertions.add(next.insertions(), next.state());
             history = next;
         }
         announce();
         return true;
+    }
+
+    /**
+     * One leadership logs one sequence, so the bookmark's version has another hash only if some entry has now had another verdict.
+     * That must be seen as it is made: of an earlier version a {@link dev.tideline.catalog.state.Lineage} knows only the leader.
+     */
+    private boolean isAsBefore(Tip made) {
+        Tip seen = bookmarkAtStart.tip();
+        if (made.version() != seen.version()
+                || made.leader() != seen.leader()
+                || made.leader() == 0
+                || made.hash() == seen.hash()) {
+            return true;
+        }
+        met(Fork.ofAReplay(made.position()));
+        return false;
     }
 
     /** Jumps ahead, if that history is later. False if it is neither earlier nor later, but another. */
@@ -311,6 +351,7 @@ public final class LocalCatalog {
             }
             replaceTail(lastLinks);
             lastPressing = other.version();
+            lastDefinition = other.version();
             history = other;
         }
         announce();
@@ -396,6 +437,9 @@ public final class LocalCatalog {
         long version = link.tip().version();
         if (!link.isRoutine()) {
             lastPressing = version;
+        }
+        if (!link.keptDefinitions()) {
+            lastDefinition = version;
         }
         recentDeletions.add(version, deleted);
         tail.put(version, link);

@@ -28,10 +28,13 @@ import java.util.function.IntPredicate;
 public final class QuorumReads implements AutoCloseable {
     private static final Channel CHANNEL = Channel.urgent(10);
     private static final long FIRST_RETRY_MILLIS = 10;
-    private static final long SPARING_MILLIS = 3 * FIRST_RETRY_MILLIS;
     private static final long USUAL_RETRY_MILLIS = 100;
     private static final long SLOWEST_RETRY_MILLIS = 1000;
     private static final int RETRY_PER_LAG = 4;
+
+    /** A slow voter is seldom of use, and on a busy cluster it would be asked by every read that is a little late. */
+    private static final long SPARING_MILLIS = 250;
+
     private static final long BACKLOG_BYTES = 1 << 20;
 
     private sealed interface Message {}
@@ -73,7 +76,7 @@ public final class QuorumReads implements AutoCloseable {
         vouches = true;
     }
 
-    /** Slow voters are asked only if the others have not settled a read by its second retry. */
+    /** Slow voters are asked only if the others have not settled a read in a quarter of a second. */
     public void spare(IntPredicate slowVoters) {
         isSlow = slowVoters;
     }
@@ -122,7 +125,8 @@ public final class QuorumReads implements AutoCloseable {
         History history = copy.history();
         Tip tip = history.tip();
         // Thousands of questions may have waited out a pause, and each answer would carry the same entries.
-        Deltas deltas = tip.version() > ask.version() && keepsUp(reader)
+        // A slow reader fetches them once, by itself.
+        Deltas deltas = tip.version() > ask.version() && keepsUp(reader) && !isSlow.test(reader)
                 ? copy.after(ask.version(), Deltas.INLINE_BYTES)
                 : Deltas.NONE;
         var answer = new Answer(ask.read(), history.state().identity(), tip, vouched, deltas);

@@ -6,8 +6,10 @@ import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
+import dev.tideline.catalog.state.Tip;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -98,6 +100,20 @@ class LocalCatalogTest {
                                 .agreesWith(imageOf(other).tip()))
                         .isTrue();
             }
+        }
+    }
+
+    @Test
+    void aCopyStopsShortOfAVersionThatItOnceSawWithAnotherHash() {
+        Tip tip = imageOf(ours.subList(0, 4)).tip();
+        var seen = new Bookmark(0, new Tip(4, ~tip.hash(), tip.leader(), tip.position()), Map.of());
+        LocalCatalog fromAPeer = copyOf(common, seen);
+        assertThat(fromAPeer.apply(deltasOf(ours, 0))).isFalse();
+        for (LocalCatalog copy : List.of(copyOf(ours, seen), fromAPeer)) {
+            assertThat(copy.version()).isEqualTo(3);
+            assertThat(copy.fork().explanation()).contains("replays");
+            assertThat(copy.fork().concernsAllAt(tip.position())).isFalse();
+            assertThat(copy.bookmark()).isEqualTo(seen);
         }
     }
 
