@@ -118,8 +118,9 @@ final class CommandRules {
                 draft.adopt(draft.pastRules().advance());
                 yield draft.saved(0);
             }
-            case Command.EraseLeftovers _ -> {
-                Leftovers.tablesOnceErased(draft.tables).forEach(table -> draft.tables = draft.tables.redefine(table));
+            case Command.EraseLeftovers erase -> {
+                Leftovers.tablesOnceErased(draft.tables, erase.termsBeforeMillis())
+                        .forEach(table -> draft.tables = draft.tables.redefine(table));
                 yield draft.saved(0);
             }
             case Command.TakeLock take -> new LockRules(draft).take(take);
@@ -137,6 +138,10 @@ final class CommandRules {
                 OldDefinitions old = new OldDefinitions(draft.members);
                 draft.tables = old.marked(draft.tables, firstChained);
                 draft.views = old.marked(draft.views);
+                yield draft.saved(0);
+            }
+            case Command.MarkUnnamedStars _ -> {
+                draft.views = UnnamedStars.marked(draft.views, draft.members);
                 yield draft.saved(0);
             }
             case Command.TieConstants(List<ConstantTie> ties) -> {
