@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Cuts text into tokens by PostgreSQL's rules. */
 public final class Lexer {
@@ -48,6 +49,14 @@ public final class Lexer {
             tokens.add(lexer.placed());
         } while (tokens.getLast().kind() != Kind.END);
         return tokens;
+    }
+
+    /** Gives each token in turn, and keeps none. */
+    public static void forEachToken(String text, Consumer<Token> action) {
+        Lexer lexer = new Lexer(text);
+        for (lexer.skipSpace(); lexer.at < text.length(); lexer.skipSpace()) {
+            action.accept(lexer.placed());
+        }
     }
 
     private Token placed() {
