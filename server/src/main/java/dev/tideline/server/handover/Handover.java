@@ -120,10 +120,10 @@ public final class Handover {
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
     }
 
-    /** Empty unless this node is slow, while most are not. */
+    /** Empty unless this node is very slow, while most are not, since a write that is passed on has one more node to lose. */
     public Optional<StandIn> standIn(Caller caller) {
         sampler.awaitVerdict();
-        boolean isWanted = node.pace().isSlow()
+        boolean isWanted = node.pace().isVerySlow()
                 && (catalog.isSlow(node.self()) || node.helpers().isSlowerThanItsNeighbours());
         return isWanted ? Optional.of(new PassedStatement(node, remote, caller)) : Optional.empty();
     }

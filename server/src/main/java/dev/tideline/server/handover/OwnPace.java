@@ -80,6 +80,11 @@ final class OwnPace {
         return slowForNanos > 0;
     }
 
+    /** Whether it is stopped in bursts, or has been slow for seconds. A machine that shares its host is often slow for less. */
+    boolean isVerySlow() {
+        return isSlow() && (lateNanos >= STOP_NANOS || slowForNanos >= LASTING_NANOS);
+    }
+
     Slowness slowness() {
         return slowForNanos >= LASTING_NANOS ? Slowness.LASTING : isSlow() ? Slowness.BRIEF : Slowness.NONE;
     }
