@@ -16,9 +16,13 @@ public sealed interface Command {
     @Since(8)
     record KeepPast() implements Command {}
 
-    /** Unless it waits, it is refused with 55P03 if it cannot be granted at once. See {@link LockRules}. */
+    /**
+     * Unless it waits, it is refused with 55P03 if it cannot be granted at once. See {@link LockRules}.
+     *
+     * @param mayUseReserve whether its user gets a few locks even if others have taken the whole stock. False in earlier logs.
+     */
     @Since(13)
-    record TakeLock(CatalogLock lock, boolean waits) implements Command {}
+    record TakeLock(CatalogLock lock, boolean waits, @Since(14) boolean mayUseReserve) implements Command {}
 
     /** Passes over locks that are gone. */
     @Since(13)

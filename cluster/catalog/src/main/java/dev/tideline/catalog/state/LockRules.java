@@ -18,6 +18,9 @@ final class LockRules {
     /** Of tables' locks, and as many advisory ones. A user may have no more of either than are left for the others. */
     static final int MOST_OF_A_KIND = 8192;
 
+    /** Whatever is left, each user may have so many of a kind, out of a second stock as large. */
+    static final int RESERVED_FOR_A_USER = 8;
+
     /** Of all together, in the logs of earlier releases. */
     private static final int MOST_WITHOUT_USERS = 4096;
 
@@ -35,10 +38,10 @@ final class LockRules {
     Outcome take(Command.TakeLock take) {
         CatalogLock asked = take.lock().with(false, draft.clockMillis);
         Refusal.require(locks.stream().noneMatch(lock -> lock.id() == asked.id()), "a lock's id is not its own");
-        if (!hasRoomFor(asked)) {
+        if (!hasRoomFor(asked, take.mayUseReserve())) {
             locks.removeIf(lock -> hasLapsed(lock) && (asked.user().isEmpty() || isOfSameStock(lock, asked)));
         }
-        if (!hasRoomFor(asked)) {
+        if (!hasRoomFor(asked, take.mayUseReserve())) {
             throw new Refusal(
                     SqlState.RESOURCE_LIMIT,
                     "This user holds or awaits as many locks as the cluster has left for all others. Release some.");
@@ -126,7 +129,7 @@ final class LockRules {
         draft.registry = draft.registry.withLockedWrites(times);
     }
 
-    private boolean hasRoomFor(CatalogLock asked) {
+    private boolean hasRoomFor(CatalogLock asked, boolean mayUseReserve) {
         if (asked.user().isEmpty()) {
             return locks.size() < MOST_WITHOUT_USERS;
         }
@@ -138,7 +141,7 @@ final class LockRules {
                 own += lock.user().equals(asked.user()) ? 1 : 0;
             }
         }
-        return own < left;
+        return own < left || (mayUseReserve && own < RESERVED_FOR_A_USER && left > -MOST_OF_A_KIND);
     }
 
     private static boolean isOfSameStock(CatalogLock one, CatalogLock other) {
