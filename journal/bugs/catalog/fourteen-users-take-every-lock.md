@@ -1,6 +1,6 @@
 # Fourteen users can take every lock
 
-Status: open
+Status: fixed
 
 In short: Each may take half of what is left.
 
@@ -10,6 +10,8 @@ In short: Each may take half of what is left.
 
 **Cause.** [A user's share](one-reader-takes-every-lock.md) is bounded, but none is kept for anyone.
 
-**Not tried.** A few locks for each user, outside the stock, would let the catalog's locks grow with its users.
+**Fix.** Each user may have eight of a kind whatever is left, out of a second stock of 8,192. It takes over a thousand users to empty that. The command says whether it may use the reserve, so what earlier builds have logged is refused as it was.
 
-**Test.** `OpenCatalogIssuesTest.everyUserGetsALock`, which is expected to fail.
+**Test.** `LockRulesTest.everyUserGetsALock`, which was an expected failure in `OpenCatalogIssuesTest`.
+
+**Cost.** One more component in revision 14. The catalog may hold twice as many locks.

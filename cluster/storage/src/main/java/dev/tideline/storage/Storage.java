@@ -201,7 +201,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 catalog,
                 peers,
                 store,
-                background.pool("keys", THREADS_PER_DISK * store.disks().size()));
+                background.pool("keys", THREADS_PER_DISK * store.disks().size() + KeyFinder.SPARE_THREADS));
 
         background.everyBeat("key-upkeep", keyLocks::beat, keyFinder::beat);
         scrubber = new Scrubber(store, spare, peers);

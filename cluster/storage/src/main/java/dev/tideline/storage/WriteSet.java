@@ -48,7 +48,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +79,9 @@ public final class WriteSet implements AutoCloseable {
 
     /** An older statement reads the catalog again, so that a node that was cut off meanwhile can say that nothing is saved. */
     private static final long RECENT_NANOS = 100_000_000;
+
+    /** A commit that has waited longer for its turn has the holders read its files again, as it does those of earlier statements. */
+    private static final long JUST_SHIPPED_NANOS = 5_000_000_000L;
 
     /** A moment to roll back to. */
     public record Mark(int steps, WrittenTables staged) {}
@@ -116,8 +119,8 @@ public final class WriteSet implements AutoCloseable {
     /** No steps, since they may be others at each try of the commit. */
     private List<Long> heldLocks = List.of();
 
-    /** The segments of {@link #addVersions}, whose holders the commit need not ask again. */
-    private Set<Long> shippedForCommit = Set.of();
+    /** When each segment was shipped that the commit itself has staged ahead. */
+    private final Map<Long, Long> shippedForCommitNanos = new HashMap<>();
 
     private final long beganNanos = System.nanoTime();
     private boolean hasLetUpkeepCatchUp;
@@ -317,9 +320,8 @@ public final class WriteSet implements AutoCloseable {
         Write write = write(content);
         write.add(admitted);
         letUpkeepCatchUp();
-        staging.useLeaseIfAny(leases);
         int first = steps.size();
-        shippedForCommit = stage(List.of(write));
+        stageForCommit();
         List<Segment> segments = steps.subList(first, steps.size()).stream()
                 .flatMap(step -> step.segments().stream())
                 .toList();
@@ -443,7 +445,6 @@ public final class WriteSet implements AutoCloseable {
     public void rollBackTo(Mark mark) {
         closeWrites();
         staging.discard();
-        shippedForCommit = Set.of();
         List<TransactionStep> undone = steps.subList(mark.steps(), steps.size());
         definitions -= (int) undone.stream().filter(Define.class::isInstance).count();
         definitionBytes -= undone.stream().mapToLong(Footprint::of).sum();
@@ -493,10 +494,18 @@ public final class WriteSet implements AutoCloseable {
 
     /** Like {@link #mark}, for a transaction that is about to commit. */
     public Mark markBeforeCommit() {
+        stageForCommit();
+        return mark();
+    }
+
+    /** Returns the ids of the segments whose holders need not be asked again. */
+    private Set<Long> stageForCommit() {
         if (open.values().stream().anyMatch(write -> write.unstaged().rows() > 0)) {
             staging.useLeaseIfAny(leases);
         }
-        return mark();
+        stage(List.copyOf(open.values())).forEach(segment -> shippedForCommitNanos.put(segment, System.nanoTime()));
+        shippedForCommitNanos.values().removeIf(at -> System.nanoTime() - at > JUST_SHIPPED_NANOS);
+        return Set.copyOf(shippedForCommitNanos.keySet());
     }
 
     /** As {@link #commit}, but the caller must close the set. After a conflict it may instead roll back to a mark, and try again. */
@@ -507,11 +516,7 @@ public final class WriteSet implements AutoCloseable {
         expectations.flush();
         letUpkeepCatchUp();
         followRepairs();
-        if (open.values().stream().anyMatch(write -> write.unstaged().rows() > 0)) {
-            staging.useLeaseIfAny(leases);
-        }
-        Set<Long> justShipped = new HashSet<>(stage(List.copyOf(open.values())));
-        justShipped.addAll(shippedForCommit);
+        Set<Long> justShipped = stageForCommit();
         followDeletedRows();
         for (int attempt = 1, relocations = 0; ; attempt++) {
             Command.CommitTransaction commit = vouchedCommit(justShipped, claim);
@@ -588,6 +593,7 @@ public final class WriteSet implements AutoCloseable {
     public void close() {
         rollBackTo(new Mark(0, WrittenTables.NONE));
         heldLocks = List.of();
+        shippedForCommitNanos.clear();
         hasReadItsWrites = false;
         hasLetUpkeepCatchUp = false;
         appended.close();

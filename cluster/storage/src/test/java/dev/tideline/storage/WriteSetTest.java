@@ -8,9 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.tideline.catalog.state.Command;
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.storage.keys.KeyFinder;
+import dev.tideline.storage.keys.RowAllowance;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -72,6 +76,31 @@ class WriteSetTest {
             assertThat(cluster.content(table).segments())
                     .allMatch(segment -> segment.replicas().size() >= 3);
             assertThat(cluster.read(table)).isEqualTo(ids(0, 100));
+        }
+    }
+
+    @Test
+    void aCommitDoesNotHaveHoldersReadWhatItHasJustShipped() {
+        try (WriteSet changes = cluster.node(0).begin()) {
+            changes.write(cluster.content("t")).add(rows(0, 100));
+            changes.markBeforeCommit();
+            List.of(1, 2, 3, 4).forEach(node -> cluster.setDeaf(node, true));
+            changes.commit().orThrow();
+        }
+        assertThat(cluster.read("t")).isEqualTo(ids(0, 100));
+    }
+
+    @Test
+    void keysAreEachFoundOnceBySeveralThreadsAndPastASilentHolder() {
+        cluster.insert(0, cluster.create("many", 160), 0, 3000);
+        Batch keys = new Batch(2000, rows(2000, 4000).columns(List.of(0)));
+        for (boolean isSilent : List.of(false, true, true)) {
+            cluster.setDeaf(1, isSilent);
+            KeyFinder.Content content =
+                    new KeyFinder.Content(cluster.content("many"), cluster.catalog.state(), Duration.ofMinutes(2));
+            assertThat(cluster.node(0).keyFinder().find(content, List.of(0), keys, List.of(0), new RowAllowance()))
+                    .extracting(row -> row.values().getFirst())
+                    .containsExactlyInAnyOrderElementsOf(ids(2000, 3000));
         }
     }
 

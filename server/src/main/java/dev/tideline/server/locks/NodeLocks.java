@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.CatalogLock;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.RowHash;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +27,15 @@ public final class NodeLocks {
     private static final long POLL_NANOS = 50_000_000;
     private static final Duration BRIEFLY = Duration.ofSeconds(1);
 
+    private static final int GATES = 16;
+    private static final long GATE_PATIENCE_NANOS = 2_000_000_000;
+
     final Catalog catalog;
+
+    /** By the lock's key, so that a crowd for one lock seldom delays a request for another. */
+    private final List<CommandGate> requests = Stream.generate(() -> new CommandGate(GATE_PATIENCE_NANOS)).limit(GATES).toList();
+
+    private final CommandGate releases = new CommandGate(GATE_PATIENCE_NANOS);
     private final Map<Thread, BooleanSupplier> sleepers = new ConcurrentHashMap<>();
     private final AtomicBoolean isListening = new AtomicBoolean();
     private final AtomicLong nudgedNanos = new AtomicLong(System.nanoTime());
@@ -38,6 +48,11 @@ public final class NodeLocks {
 
     public NodeLocks(Catalog catalog) {
         this.catalog = catalog;
+    }
+
+    Outcome take(CatalogLock lock, boolean waits) {
+        return requests.get(Math.floorMod(RowHash.mix(lock.key()), GATES))
+                .pass(() -> catalog.submit(new Command.TakeLock(lock, waits, true)));
     }
 
     synchronized void add(long id, BooleanSupplier isWanted) {
@@ -56,7 +71,7 @@ public final class NodeLocks {
             ids.forEach(wanted::remove);
         }
         if (!ids.isEmpty()) {
-            Cancellation.withoutStopping(() -> tell(new Command.KeepLocks(List.of(), ids)));
+            Cancellation.withoutStopping(() -> releases.pass(() -> tell(new Command.KeepLocks(List.of(), ids))));
         }
     }
 

@@ -338,7 +338,7 @@ public final class SessionLocks {
                     0,
                     Optional.of(user),
                     isUnasked);
-            Outcome outcome = all.catalog.submit(new Command.TakeLock(wanted, waits, true));
+            Outcome outcome = all.take(wanted, waits);
             if (outcome instanceof Outcome.Refused refused) {
                 if (refused.state() == SqlState.LOCK_NOT_AVAILABLE) {
                     return Optional.empty();

@@ -46,7 +46,7 @@ class LockRulesTest {
                                                 .contains(lock.session())
                                         ? "40P01"
                                         : "";
-                assertThat(apply(new Command.TakeLock(lock, waits))).isEqualTo(expected);
+                assertThat(apply(new Command.TakeLock(lock, waits, true))).isEqualTo(expected);
                 plain = expected.isEmpty() ? after : plain;
                 seen.add(expected);
             } else {
@@ -84,6 +84,20 @@ class LockRulesTest {
         assertThat(taken).isEqualTo(4096);
         assertThat(take(2, Kind.ADVISORY, -1, 2)).isEmpty();
         assertThat(take(1, Kind.TABLE, 1, 1)).isEmpty();
+    }
+
+    @Test
+    void everyUserGetsALock() {
+        for (long user = 1; user <= 20; user++) {
+            int taken = 0;
+            while (take(user, Kind.ADVISORY, ids, user).isEmpty()) {
+                taken++;
+            }
+            assertThat(taken).as("locks of user " + user).isGreaterThanOrEqualTo(LockRules.RESERVED_FOR_A_USER);
+        }
+        // What earlier builds have logged is refused as it was.
+        assertThat(apply(new Command.TakeLock(lock(21, Kind.ADVISORY, -1, Mode.EXCLUSIVE, 21, false), true, false)))
+                .isEqualTo(SqlState.RESOURCE_LIMIT.code());
     }
 
     @Test
@@ -131,7 +145,7 @@ class LockRulesTest {
     }
 
     private String take(long session, Kind kind, long key, long user) {
-        return apply(new Command.TakeLock(lock(session, kind, key, Mode.EXCLUSIVE, user, false), true));
+        return apply(new Command.TakeLock(lock(session, kind, key, Mode.EXCLUSIVE, user, false), true, true));
     }
 
     private CatalogLock lock(long session, Kind kind, long key, Mode mode, long user, boolean isUnasked) {

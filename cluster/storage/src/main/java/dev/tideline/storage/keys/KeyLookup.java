@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -36,15 +37,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Has each segment that may hold some keys searched by one of its holders, and by another while that is slow. For one use. */
 final class KeyLookup {
-    private static final long FIRST_PATIENCE_NANOS = 100_000_000;
-    private static final long POLL_NANOS = 50_000_000;
+    private static final long POLL_NANOS = 25_000_000;
 
     /** Rows lie unevenly, so each holder may send more than an even share. Together they send at most so many allowances. */
     private static final int ALLOWANCES_IN_FLIGHT = 4;
 
     interface Asking {
         /** The answer is decoded by the caller, and not on the network thread. */
-        CompletableFuture<Supplier<KeyQuestion.Answer>> ask(int node, KeyQuestion question);
+        CompletableFuture<Supplier<KeyQuestion.Answer>> ask(int node, KeyRequest request);
     }
 
     private static final class Open {
@@ -60,7 +60,7 @@ final class KeyLookup {
         }
     }
 
-    private record Reply(List<Open> asked, CompletableFuture<Supplier<KeyQuestion.Answer>> answer) {}
+    private record Reply(int node, KeyQuestion question, List<Open> asked, CompletableFuture<Supplier<KeyQuestion.Answer>> answer) {}
 
     private final KeyFinder.Content snapshot;
     private final Table table;
@@ -70,10 +70,12 @@ final class KeyLookup {
     private final RowAllowance allowance;
     private final Catalog catalog;
     private final PeerHealth peers;
+    private final LateHolders late;
     private final Asking asking;
     private final IntFunction<int[]> keysOfPartition;
     private final Map<Long, Open> open = new LinkedHashMap<>();
     private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+    private final Map<Long, Reply> unanswered = new HashMap<>();
     private final List<KeyFinder.StoredRow> found = new ArrayList<>();
 
     KeyLookup(
@@ -84,6 +86,7 @@ final class KeyLookup {
             RowAllowance allowance,
             Catalog catalog,
             PeerHealth peers,
+            LateHolders late,
             Asking asking) {
         this.snapshot = snapshot;
         this.table = snapshot.content().table();
@@ -93,6 +96,7 @@ final class KeyLookup {
         this.allowance = allowance;
         this.catalog = catalog;
         this.peers = peers;
+        this.late = late;
         this.asking = asking;
         this.keysOfPartition = KeyQuestion.byPartition(table, columns, keys);
     }
@@ -100,29 +104,45 @@ final class KeyLookup {
     List<KeyFinder.StoredRow> run() {
         IntStream.concat(IntStream.range(0, table.partitions()), IntStream.of(Segment.FRESH))
                 .forEach(this::list);
+        try {
+            askAnother(open.values(), true);
+            awaitAll();
+            unanswered.values().stream()
+                    .filter(reply -> reply.question().mayGoElsewhere())
+                    .forEach(reply -> late.add(reply.node(), System.nanoTime()));
+            return found;
+        } finally {
+            unanswered.forEach((question, reply) -> {
+                var _ = asking.ask(reply.node(), new KeyRequest.Withdrawal(question));
+            });
+        }
+    }
+
+    private void awaitAll() {
         long heardAt = System.nanoTime();
-        long askedAt = heardAt;
-        long patience = FIRST_PATIENCE_NANOS;
-        askAnother(open.values());
+        SearchPatience patience = new SearchPatience(
+                unanswered.size(),
+                unanswered.values().stream().mapToInt(reply -> reply.asked().size()).max().orElse(0),
+                heardAt);
         while (!open.isEmpty()) {
             int before = open.size();
             Reply reply = nextReply();
             if (reply != null) {
                 take(reply);
+                if (reply.question().mayGoElsewhere()) {
+                    patience.noteAnswer(System.nanoTime());
+                }
             }
             long now = System.nanoTime();
             heardAt = open.size() < before ? now : heardAt;
             if (now - heardAt > snapshot.deadline().toNanos()) {
                 throw unreachable(open.values().iterator().next().segment);
             }
-            if (now - askedAt > patience) {
-                askedAt = now;
-                patience = Math.min(2 * patience, 16 * FIRST_PATIENCE_NANOS);
+            if (replies.isEmpty() && patience.hasRunOut(now)) {
                 open.values().stream().filter(each -> each.awaited == 0).forEach(each -> each.tried.clear());
-                askAnother(open.values());
+                askAnother(open.values(), false);
             }
         }
-        return found;
     }
 
     @SuppressWarnings("ReferenceEquality") // A partition that has not changed has the very same list.
@@ -159,7 +179,7 @@ final class KeyLookup {
         }
     }
 
-    private void askAnother(Collection<Open> some) {
+    private void askAnother(Collection<Open> some, boolean isFirst) {
         Map<Integer, List<Open>> byNode = new HashMap<>();
         for (Open each : some) {
             nextHolder(each).ifPresent(node -> {
@@ -169,16 +189,18 @@ final class KeyLookup {
             });
         }
         byNode.forEach((node, asked) -> {
-            var answer = asking.ask(
-                    node,
-                    new KeyQuestion(
+            KeyQuestion question = new KeyQuestion(
                             table,
                             columns,
                             keysFor(asked),
                             wanted,
                             asked.stream().map(each -> each.place).toList(),
-                            allowance.leftBytes() / Math.ceilDiv(byNode.size(), ALLOWANCES_IN_FLIGHT)));
-            var _ = answer.handle((_, _) -> replies.add(new Reply(asked, answer)));
+                            allowance.leftBytes() / Math.ceilDiv(byNode.size(), ALLOWANCES_IN_FLIGHT),
+                            ThreadLocalRandom.current().nextLong(),
+                            isFirst);
+            Reply reply = new Reply(node, question, asked, asking.ask(node, question));
+            unanswered.put(question.id(), reply);
+            var _ = reply.answer().handle((_, _) -> replies.add(reply));
         });
     }
 
@@ -186,7 +208,7 @@ final class KeyLookup {
     private Optional<Integer> nextHolder(Open each) {
         if (each.tried.isEmpty()) {
             for (int node : each.segment.replicas()) {
-                if (peers.isGoodTarget(node) && !peers.isSlow(node)) {
+                if (peers.isGoodTarget(node) && !peers.isSlow(node) && !late.has(node, System.nanoTime())) {
                     return Optional.of(node);
                 }
             }
@@ -218,6 +240,7 @@ final class KeyLookup {
     }
 
     private void take(Reply reply) {
+        unanswered.remove(reply.question().id());
         reply.asked().forEach(each -> each.awaited--);
         if (!reply.answer().isCompletedExceptionally()) {
             KeyQuestion.Answer answer = reply.answer().resultNow().get();
@@ -233,7 +256,7 @@ final class KeyLookup {
         }
         askAnother(reply.asked().stream()
                 .filter(each -> each.awaited == 0 && open.containsKey(each.segment.id()))
-                .toList());
+                .toList(), false);
     }
 
     private void addLiveRows(KeyQuestion.Answer answer, Batch values) {

@@ -1,6 +1,7 @@
 package dev.tideline.storage.keys;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
@@ -19,16 +20,22 @@ import java.util.stream.IntStream;
  * @param keys their values, without NULLs
  * @param wanted the ordinals whose values are to be sent back
  * @param maxBytes the most that those may take, written out
+ * @param id drawn at random, so that it can be withdrawn
+ * @param mayGoElsewhere whether a slow disk may refuse, since other holders have yet to be asked
  */
 record KeyQuestion(
-        Table table, List<Integer> columns, Batch keys, List<Integer> wanted, List<Place> places, long maxBytes) {
+        Table table, List<Integer> columns, Batch keys, List<Integer> wanted, List<Place> places, long maxBytes, long id, boolean mayGoElsewhere)
+        implements KeyRequest {
+    static final int MAX_THREADS = 8;
+    private static final int SEGMENTS_OF_A_THREAD = 8;
+
     /**
      * @param deletedRows by the asker's committed snapshot. Masks only grow, so a holder may apply one that is no larger.
      */
     record Place(long segment, long checksum, int partition, int rows, int deletedRows) {}
 
     /**
-     * It has every live row with one of the keys, in order of segment and position, and perhaps other rows.
+     * It has every live row with one of the keys, segment by segment and in order of position, and perhaps other rows.
      *
      * @param unreadable segments that another holder must search
      * @param isTooLarge whether it has nothing, since the rows take more than the question allows
@@ -37,6 +44,26 @@ record KeyQuestion(
     record Answer(
             long[] segments, long[] positions, Optional<Batch> values, List<Long> unreadable, boolean isTooLarge) {
         static final Answer TOO_LARGE = new Answer(new long[0], new long[0], Optional.empty(), List.of(), true);
+
+        static Answer ofAll(List<Answer> parts) {
+            if (parts.size() == 1) {
+                return parts.getFirst();
+            }
+            List<Batch> values = parts.stream().flatMap(part -> part.values.stream()).toList();
+            return parts.stream().anyMatch(Answer::isTooLarge)
+                    ? TOO_LARGE
+                    : new Answer(
+                            parts.stream().flatMapToLong(part -> Arrays.stream(part.segments)).toArray(),
+                            parts.stream().flatMapToLong(part -> Arrays.stream(part.positions)).toArray(),
+                            values.isEmpty() ? Optional.empty() : Optional.of(Batches.concatenate(values)),
+                            parts.stream().flatMap(part -> part.unreadable.stream()).toList(),
+                            false);
+        }
+    }
+
+    /** How many search for it. A segment may take several reads in a row, and on a busy disk each has to wait. */
+    int threads() {
+        return Math.clamp(places.size() / SEGMENTS_OF_A_THREAD, 1, MAX_THREADS);
     }
 
     /** The numbers of the keys that each partition may hold, and under {@link Segment#FRESH} those of all. */

@@ -7,6 +7,7 @@ import dev.tideline.columns.RowHash;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.RowMask;
 import dev.tideline.columns.chunk.Slice;
+import dev.tideline.columns.segment.QueryReads;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.segment.StripeReader;
@@ -22,18 +23,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers one {@link KeyQuestion} from this node's disks. For one thread. */
+/** One thread's part in answering a {@link KeyQuestion} from this node's disks. */
 final class KeySearch {
+    /** What the threads of one question share. */
+    static final class Progress {
+        private final AtomicInteger nextPlace = new AtomicInteger();
+        private final AtomicLong rowsRead = new AtomicLong();
+        private final AtomicLong bytesRead = new AtomicLong();
+        private volatile boolean isWithdrawn;
+
+        void withdraw() {
+            isWithdrawn = true;
+        }
+    }
+
     /** So many are read before anything is known of their size. */
     private static final int FIRST_ROWS = 256;
 
     private final KeyQuestion question;
+    private final Progress progress;
     private final Table table;
     private final CatalogState state;
     private final SegmentStore store;
@@ -49,11 +65,9 @@ final class KeySearch {
     /** Of the values that are sought in one of the key's columns. Null until an index is searched. */
     private long @Nullable [] indexHashes;
 
-    private long rowsRead;
-    private long bytesRead;
-
-    KeySearch(KeyQuestion question, CatalogState state, SegmentStore store, SegmentKeysCache cache) {
+    KeySearch(KeyQuestion question, Progress progress, CatalogState state, SegmentStore store, SegmentKeysCache cache) {
         this.question = question;
+        this.progress = progress;
         this.table = question.table();
         this.state = state;
         this.store = store;
@@ -65,16 +79,26 @@ final class KeySearch {
         this.keysOfPartition = KeyQuestion.byPartition(table, question.columns(), question.keys());
     }
 
+    /** For those segments that no other thread has taken. */
     KeyQuestion.Answer answer() {
+        return QueryReads.attempt(question.mayGoElsewhere(), this::search);
+    }
+
+    private KeyQuestion.Answer search() {
         LongStream.Builder segments = LongStream.builder();
         LongStream.Builder positions = LongStream.builder();
         List<Batch> values = new ArrayList<>();
         List<Long> unreadable = new ArrayList<>();
-        for (KeyQuestion.Place place : question.places()) {
+        for (int next; (next = progress.nextPlace.getAndIncrement()) < question.places().size(); ) {
+            KeyQuestion.Place place = question.places().get(next);
+            if (progress.isWithdrawn) {
+                unreadable.add(place.segment());
+                continue;
+            }
             try {
                 int[] found = candidates(place);
                 values.addAll(found.length == 0 ? List.of() : read(place, found));
-                if (bytesRead > question.maxBytes()) {
+                if (spareBytes() < 0) {
                     return KeyQuestion.Answer.TOO_LARGE;
                 }
                 for (int position : found) {
@@ -189,22 +213,27 @@ final class KeySearch {
     private List<Batch> read(KeyQuestion.Place place, int[] positions) {
         SegmentReader reader = store.open(place.segment(), place.checksum());
         List<Batch> values = new ArrayList<>();
-        for (int from = 0, to = 0; from < positions.length && bytesRead <= question.maxBytes(); from = to) {
+        for (int from = 0, to = 0; from < positions.length && spareBytes() >= 0; from = to) {
             int stripe = positions[from] / Chunk.MAX_ROWS;
-            long rowsThatFit = rowsRead == 0 ? 0 : (question.maxBytes() - bytesRead) / (1 + bytesRead / rowsRead);
+            long rowsRead = progress.rowsRead.get();
+            long rowsThatFit = rowsRead == 0 ? 0 : spareBytes() / question.threads() / (1 + progress.bytesRead.get() / rowsRead);
             while (to < positions.length
-                    && to - from < Math.max(FIRST_ROWS, rowsThatFit)
+                    && to - from < Math.max(FIRST_ROWS / question.threads(), rowsThatFit)
                     && positions[to] / Chunk.MAX_ROWS == stripe) {
                 to++;
             }
             selection.selectEach(positions, from, to, rowsOf(stripe, place));
             for (Batch rows : readSelected(reader, stripe, question.wanted())) {
-                rowsRead += rows.size();
-                bytesRead += Batches.writtenOutBytes(rows);
+                progress.bytesRead.addAndGet(Batches.writtenOutBytes(rows));
+                progress.rowsRead.addAndGet(rows.size());
                 values.add(Batches.trimmed(rows));
             }
         }
         return values;
+    }
+
+    private long spareBytes() {
+        return question.maxBytes() - progress.bytesRead.get();
     }
 
     private List<Batch> readSelected(SegmentReader reader, int stripe, List<Integer> columns) {

@@ -2,10 +2,12 @@ package dev.tideline.storage.shipping;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tideline.columns.segment.QueryReads;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.disk.FilePart;
 import dev.tideline.storage.disk.Intake;
+import dev.tideline.storage.disk.ReplicaFile;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
@@ -13,7 +15,9 @@ import dev.tideline.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -36,6 +40,7 @@ public final class Replicas {
     /** How long a node may sit on one request before it counts as failed. */
     static final Duration TIMEOUT = Duration.ofSeconds(15);
 
+    private static final long MAX_PROMPT_BYTES = 4 << 20;
     private static final Channel CHANNEL = Channel.bulk(20);
     private static final Codec<Request> REQUESTS = Codec.of(Request.class);
     private static final Codec<long[]> SEGMENT_IDS = Codec.of(long[].class);
@@ -92,16 +97,22 @@ public final class Replicas {
                 }
                 yield completedFuture(new byte[0]);
             }
-            case Request.Confirm(List<Name> names) ->
-                completedFuture(SEGMENT_IDS.encode(names.stream()
-                        .filter(name -> store.goodCopy(name.segment(), name.checksum())
-                                .filter(store::verify)
-                                .isPresent())
-                        .mapToLong(Name::segment)
-                        .toArray()));
+            case Request.Confirm(List<Name> names) -> completedFuture(SEGMENT_IDS.encode(soundOf(names)));
             case Request.Fetch(Name name) ->
                 completedFuture(store.read(name.segment(), name.checksum()).orElseThrow());
         };
+    }
+
+    /** A commit waits for this, so a few small files are read as for a short query, and not behind long scans. */
+    private long[] soundOf(List<Name> names) {
+        Map<Long, ReplicaFile> copies = new LinkedHashMap<>();
+        names.forEach(name -> store.goodCopy(name.segment(), name.checksum()).ifPresent(copy -> copies.put(name.segment(), copy)));
+        boolean areSmall = copies.values().stream().mapToLong(store::bytes).sum() <= MAX_PROMPT_BYTES;
+        return (areSmall ? new QueryReads() : QueryReads.UPKEEP)
+                .during(() -> copies.entrySet().stream()
+                        .filter(copy -> store.verify(copy.getValue()))
+                        .mapToLong(Map.Entry::getKey)
+                        .toArray());
     }
 
     private static Name name(Segment segment) {

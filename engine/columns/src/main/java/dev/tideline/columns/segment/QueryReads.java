@@ -56,6 +56,11 @@ public final class QueryReads {
         return waiting().getFirst();
     }
 
+    /** For a kind of read that is upkeep unless somebody waits for it. */
+    static QueryReads currentOrUpkeep() {
+        return WAITING.isBound() ? current() : UPKEEP;
+    }
+
     /** What it has asked of the disks so far. */
     long readBytes() {
         return readBytes.get();

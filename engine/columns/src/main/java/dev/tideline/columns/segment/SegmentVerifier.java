@@ -23,7 +23,7 @@ final class SegmentVerifier {
 
     static boolean isSound(Path file, long checksum, ByteSink copy, ReadGuard guard, DiskQueue queue)
             throws NotReadException {
-        try (GuardedStream source = GuardedStream.open(file, guard, queue, QueryReads.UPKEEP)) {
+        try (GuardedStream source = GuardedStream.open(file, guard, queue, QueryReads.currentOrUpkeep())) {
             verify(new StreamedContent(source, source.length(), copy), checksum);
             return true;
         } catch (NotReadException blameless) {

@@ -6,13 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
-import dev.tideline.catalog.state.CatalogLock;
-import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.Command;
-import dev.tideline.catalog.state.Outcome;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -60,36 +55,6 @@ class OpenCatalogIssuesTest {
             assertThat(failure(writer, "SET lock_timeout = '1s'", "INSERT INTO target SELECT n FROM source"))
                     .as("the write beside the lock")
                     .contains("55P03");
-        }
-    }
-
-    @Test
-    @KnownIssue(name = "fourteen-users-take-every-lock", failsWith = "locks of user 15")
-    void everyUserGetsALock() {
-        CatalogState state = CatalogState.EMPTY;
-        long id = 0;
-        for (long user = 1; user <= 15; user++) {
-            int taken = 0;
-            for (; ; taken++) {
-                id++;
-                CatalogLock lock = new CatalogLock(
-                        id,
-                        user,
-                        0,
-                        CatalogLock.Kind.ADVISORY,
-                        id,
-                        CatalogLock.Mode.EXCLUSIVE,
-                        false,
-                        0,
-                        Optional.of(user),
-                        false);
-                CatalogState.Step step = state.apply(new Command.TakeLock(lock, true), 0);
-                if (step.outcome() instanceof Outcome.Refused) {
-                    break;
-                }
-                state = step.state();
-            }
-            assertThat(taken).as("locks of user " + user).isPositive();
         }
     }
 }
