@@ -22,7 +22,8 @@ public sealed interface Command {
      * @param mayUseReserve whether its user gets a few locks even if others have taken the whole stock. False in earlier logs.
      */
     @Since(13)
-    record TakeLock(CatalogLock lock, boolean waits, @Since(14) boolean mayUseReserve) implements Command {}
+    record TakeLock(
+            CatalogLock lock, boolean waits, @Since(14) boolean mayUseReserve) implements Command {}
 
     /** Passes over locks that are gone. */
     @Since(13)
@@ -32,9 +33,14 @@ public sealed interface Command {
     @Since(13)
     record DrawIdentities(long table, long generation, int count) implements Command {}
 
-    /** Forgets the {@link Leftovers}: dropped columns' values, and the first parts of the commands with these ids. */
+    /**
+     * Forgets the {@link Leftovers}: dropped columns' values, and the first parts of the commands with these ids.
+     *
+     * @param termsBeforeMillis also the terms of the defaults that were dropped before then
+     */
     @Since(10)
-    record EraseLeftovers(List<String> unfinished) implements Command {}
+    record EraseLeftovers(
+            List<String> unfinished, @Since(14) long termsBeforeMillis) implements Command {}
 
     /** Saved with the table's id. */
     record CreateTable(String name, List<Column> columns, List<Integer> partitionKey, int partitions)
@@ -58,6 +64,10 @@ public sealed interface Command {
      */
     @Since(5)
     record MarkOldDefinitions(long firstChained) implements Command {}
+
+    /** See {@link UnnamedStars}. */
+    @Since(14)
+    record MarkUnnamedStars() implements Command {}
 
     /** Ties the constants in old views and defaults to their objects. See {@link ConstantTie}. */
     @Since(11)

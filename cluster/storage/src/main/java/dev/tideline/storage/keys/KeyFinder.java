@@ -67,7 +67,8 @@ public final class KeyFinder {
                 CHANNEL,
                 (_, request) -> request.length <= MAX_WITHDRAWAL_BYTES
                         ? serve(request)
-                        : CompletableFuture.supplyAsync(() -> serve(request), threads).thenCompose(reply -> reply));
+                        : CompletableFuture.supplyAsync(() -> serve(request), threads)
+                                .thenCompose(reply -> reply));
     }
 
     /**

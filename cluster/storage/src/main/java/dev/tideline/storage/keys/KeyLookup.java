@@ -60,7 +60,8 @@ final class KeyLookup {
         }
     }
 
-    private record Reply(int node, KeyQuestion question, List<Open> asked, CompletableFuture<Supplier<KeyQuestion.Answer>> answer) {}
+    private record Reply(
+            int node, KeyQuestion question, List<Open> asked, CompletableFuture<Supplier<KeyQuestion.Answer>> answer) {}
 
     private final KeyFinder.Content snapshot;
     private final Table table;
@@ -122,7 +123,10 @@ final class KeyLookup {
         long heardAt = System.nanoTime();
         SearchPatience patience = new SearchPatience(
                 unanswered.size(),
-                unanswered.values().stream().mapToInt(reply -> reply.asked().size()).max().orElse(0),
+                unanswered.values().stream()
+                        .mapToInt(reply -> reply.asked().size())
+                        .max()
+                        .orElse(0),
                 heardAt);
         while (!open.isEmpty()) {
             int before = open.size();
@@ -190,14 +194,14 @@ final class KeyLookup {
         }
         byNode.forEach((node, asked) -> {
             KeyQuestion question = new KeyQuestion(
-                            table,
-                            columns,
-                            keysFor(asked),
-                            wanted,
-                            asked.stream().map(each -> each.place).toList(),
-                            allowance.leftBytes() / Math.ceilDiv(byNode.size(), ALLOWANCES_IN_FLIGHT),
-                            ThreadLocalRandom.current().nextLong(),
-                            isFirst);
+                    table,
+                    columns,
+                    keysFor(asked),
+                    wanted,
+                    asked.stream().map(each -> each.place).toList(),
+                    allowance.leftBytes() / Math.ceilDiv(byNode.size(), ALLOWANCES_IN_FLIGHT),
+                    ThreadLocalRandom.current().nextLong(),
+                    isFirst);
             Reply reply = new Reply(node, question, asked, asking.ask(node, question));
             unanswered.put(question.id(), reply);
             var _ = reply.answer().handle((_, _) -> replies.add(reply));
@@ -254,9 +258,11 @@ final class KeyLookup {
                     .filter(id -> !unreadable.contains(id))
                     .forEach(open::remove);
         }
-        askAnother(reply.asked().stream()
-                .filter(each -> each.awaited == 0 && open.containsKey(each.segment.id()))
-                .toList(), false);
+        askAnother(
+                reply.asked().stream()
+                        .filter(each -> each.awaited == 0 && open.containsKey(each.segment.id()))
+                        .toList(),
+                false);
     }
 
     private void addLiveRows(KeyQuestion.Answer answer, Batch values) {

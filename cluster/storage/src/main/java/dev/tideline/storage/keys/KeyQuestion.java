@@ -24,7 +24,14 @@ import java.util.stream.IntStream;
  * @param mayGoElsewhere whether a slow disk may refuse, since other holders have yet to be asked
  */
 record KeyQuestion(
-        Table table, List<Integer> columns, Batch keys, List<Integer> wanted, List<Place> places, long maxBytes, long id, boolean mayGoElsewhere)
+        Table table,
+        List<Integer> columns,
+        Batch keys,
+        List<Integer> wanted,
+        List<Place> places,
+        long maxBytes,
+        long id,
+        boolean mayGoElsewhere)
         implements KeyRequest {
     static final int MAX_THREADS = 8;
     private static final int SEGMENTS_OF_A_THREAD = 8;
@@ -49,14 +56,21 @@ record KeyQuestion(
             if (parts.size() == 1) {
                 return parts.getFirst();
             }
-            List<Batch> values = parts.stream().flatMap(part -> part.values.stream()).toList();
+            List<Batch> values =
+                    parts.stream().flatMap(part -> part.values.stream()).toList();
             return parts.stream().anyMatch(Answer::isTooLarge)
                     ? TOO_LARGE
                     : new Answer(
-                            parts.stream().flatMapToLong(part -> Arrays.stream(part.segments)).toArray(),
-                            parts.stream().flatMapToLong(part -> Arrays.stream(part.positions)).toArray(),
+                            parts.stream()
+                                    .flatMapToLong(part -> Arrays.stream(part.segments))
+                                    .toArray(),
+                            parts.stream()
+                                    .flatMapToLong(part -> Arrays.stream(part.positions))
+                                    .toArray(),
                             values.isEmpty() ? Optional.empty() : Optional.of(Batches.concatenate(values)),
-                            parts.stream().flatMap(part -> part.unreadable.stream()).toList(),
+                            parts.stream()
+                                    .flatMap(part -> part.unreadable.stream())
+                                    .toList(),
                             false);
         }
     }

@@ -89,7 +89,9 @@ final class KeySearch {
         LongStream.Builder positions = LongStream.builder();
         List<Batch> values = new ArrayList<>();
         List<Long> unreadable = new ArrayList<>();
-        for (int next; (next = progress.nextPlace.getAndIncrement()) < question.places().size(); ) {
+        for (int next;
+                (next = progress.nextPlace.getAndIncrement())
+                        < question.places().size(); ) {
             KeyQuestion.Place place = question.places().get(next);
             if (progress.isWithdrawn) {
                 unreadable.add(place.segment());
@@ -216,7 +218,8 @@ final class KeySearch {
         for (int from = 0, to = 0; from < positions.length && spareBytes() >= 0; from = to) {
             int stripe = positions[from] / Chunk.MAX_ROWS;
             long rowsRead = progress.rowsRead.get();
-            long rowsThatFit = rowsRead == 0 ? 0 : spareBytes() / question.threads() / (1 + progress.bytesRead.get() / rowsRead);
+            long rowsThatFit =
+                    rowsRead == 0 ? 0 : spareBytes() / question.threads() / (1 + progress.bytesRead.get() / rowsRead);
             while (to < positions.length
                     && to - from < Math.max(FIRST_ROWS / question.threads(), rowsThatFit)
                     && positions[to] / Chunk.MAX_ROWS == stripe) {

@@ -106,7 +106,8 @@ public final class Replicas {
     /** A commit waits for this, so a few small files are read as for a short query, and not behind long scans. */
     private long[] soundOf(List<Name> names) {
         Map<Long, ReplicaFile> copies = new LinkedHashMap<>();
-        names.forEach(name -> store.goodCopy(name.segment(), name.checksum()).ifPresent(copy -> copies.put(name.segment(), copy)));
+        names.forEach(name ->
+                store.goodCopy(name.segment(), name.checksum()).ifPresent(copy -> copies.put(name.segment(), copy)));
         boolean areSmall = copies.values().stream().mapToLong(store::bytes).sum() <= MAX_PROMPT_BYTES;
         return (areSmall ? new QueryReads() : QueryReads.UPKEEP)
                 .during(() -> copies.entrySet().stream()
