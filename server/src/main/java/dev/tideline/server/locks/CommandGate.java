@@ -1,8 +1,11 @@
 package dev.tideline.server.locks;
 
+import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Cancellation;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -12,33 +15,39 @@ import java.util.function.Supplier;
 final class CommandGate {
     static final int WIDTH = 4;
     private static final long POLL_MILLIS = 50;
+    private static final long LONGEST_POLL_MILLIS = 1000;
+    private static final int WAITERS_OF_A_POLL = 16;
 
     private final Semaphore room = new Semaphore(WIDTH, true);
-    private final long patienceNanos;
-    private volatile long movedAtNanos = System.nanoTime();
+    private final AtomicInteger waiters = new AtomicInteger();
+    private final AtomicLong unanswered = new AtomicLong();
 
-    /** Once none has ended for so long, all go, so that they learn together that the catalog is out of reach. */
-    CommandGate(long patienceNanos) {
-        this.patienceNanos = patienceNanos;
+    /** How long one of so many waiters sleeps between its looks for a cancel. A crowd's looks alone would fill a core. */
+    static long pollMillis(int crowd) {
+        return Math.min(POLL_MILLIS * (1 + crowd / WAITERS_OF_A_POLL), LONGEST_POLL_MILLIS);
     }
 
-    <T> T pass(Supplier<T> command) {
+    /** Once the catalog has left one unanswered, all that wait go, so that they need not learn of that in turn. */
+    Outcome pass(Supplier<Outcome> command) {
         boolean hasRoom = awaitRoom();
         try {
-            return command.get();
+            Outcome outcome = command.get();
+            if (outcome instanceof Outcome.NotSaved || outcome instanceof Outcome.Unknown) {
+                unanswered.incrementAndGet();
+            }
+            return outcome;
         } finally {
-            movedAtNanos = System.nanoTime();
             room.release(hasRoom ? 1 : 0);
         }
     }
 
     private boolean awaitRoom() {
-        long startNanos = System.nanoTime();
+        long before = unanswered.get();
+        waiters.incrementAndGet();
         try {
-            while (!room.tryAcquire(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+            while (!room.tryAcquire(pollMillis(waiters.get()), TimeUnit.MILLISECONDS)) {
                 Cancellation.checkBeforeWaiting();
-                long now = System.nanoTime();
-                if (Math.min(now - startNanos, now - movedAtNanos) > patienceNanos) {
+                if (unanswered.get() != before) {
                     return false;
                 }
             }
@@ -46,6 +55,8 @@ final class CommandGate {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return false;
+        } finally {
+            waiters.decrementAndGet();
         }
     }
 }

@@ -24,20 +24,17 @@ public final class NodeLocks {
     private static final Logger LOG = LoggerFactory.getLogger(NodeLocks.class);
     private static final long RENEWAL_NANOS = 1_500_000_000;
     private static final long NUDGE_NANOS = 1_000_000_000;
-    private static final long POLL_NANOS = 50_000_000;
     private static final Duration BRIEFLY = Duration.ofSeconds(1);
 
     private static final int GATES = 16;
-    private static final long GATE_PATIENCE_NANOS = 2_000_000_000;
 
     final Catalog catalog;
 
     /** By the lock's key, so that a crowd for one lock seldom delays a request for another. */
-    private final List<CommandGate> requests = Stream.generate(() -> new CommandGate(GATE_PATIENCE_NANOS))
-            .limit(GATES)
-            .toList();
+    private final List<CommandGate> requests =
+            Stream.generate(CommandGate::new).limit(GATES).toList();
 
-    private final CommandGate releases = new CommandGate(GATE_PATIENCE_NANOS);
+    private final CommandGate releases = new CommandGate();
     private final Map<Thread, BooleanSupplier> sleepers = new ConcurrentHashMap<>();
     private final AtomicBoolean isListening = new AtomicBoolean();
     private final AtomicLong nudgedNanos = new AtomicLong(System.nanoTime());
@@ -117,7 +114,8 @@ public final class NodeLocks {
             while (!isOver.getAsBoolean()) {
                 meanwhile.run();
                 catalog.followClosely();
-                LockSupport.parkNanos(POLL_NANOS);
+                LockSupport.parkNanos(Duration.ofMillis(CommandGate.pollMillis(sleepers.size()))
+                        .toNanos());
             }
         } finally {
             sleepers.remove(Thread.currentThread());
@@ -162,12 +160,12 @@ public final class NodeLocks {
         return isRenewing;
     }
 
-    private boolean tell(Command command) {
+    private Outcome tell(Command command) {
         try {
-            return catalog.submit(command) instanceof Outcome.Saved;
+            return catalog.submit(command);
         } catch (RuntimeException | OutOfMemoryError failure) {
             LOG.debug("Could not renew or release locks", failure);
-            return false;
+            return new Outcome.Unknown("this node failed to tell the catalog");
         }
     }
 }

@@ -2,9 +2,9 @@ package dev.tideline.server.locks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.catalog.state.Outcome;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -19,22 +19,32 @@ class CommandGateTest {
     void aCrowdGoesAFewAtATime() {
         AtomicInteger inside = new AtomicInteger();
         AtomicInteger most = new AtomicInteger();
-        crowd(new CommandGate(Long.MAX_VALUE), () -> {
+        crowd(new CommandGate(), () -> {
             most.accumulateAndGet(inside.incrementAndGet(), Math::max);
             LockSupport.parkNanos(20_000_000);
-            return inside.decrementAndGet();
+            inside.decrementAndGet();
+            return new Outcome.Saved(1, 0, false);
         });
         assertThat(most.get()).isBetween(1, CommandGate.WIDTH);
     }
 
     @Test
-    void allGoOnceNoneEnds() {
-        Phaser together = new Phaser(CROWD);
-        crowd(new CommandGate(1), together::arriveAndAwaitAdvance);
-        assertThat(together.getPhase()).isOne();
+    void thoseThatWaitGoTogetherOnceOneGetsNoAnswer() {
+        CommandGate gate = new CommandGate();
+        AtomicInteger inside = new AtomicInteger();
+        AtomicInteger most = new AtomicInteger();
+        while (most.get() <= CommandGate.WIDTH) {
+            crowd(gate, () -> {
+                most.accumulateAndGet(inside.incrementAndGet(), Math::max);
+                LockSupport.parkNanos(200_000_000);
+                inside.decrementAndGet();
+                return new Outcome.NotSaved("no leader");
+            });
+        }
+        assertThat(inside.get()).isZero();
     }
 
-    private static void crowd(CommandGate gate, Supplier<Integer> command) {
+    private static void crowd(CommandGate gate, Supplier<Outcome> command) {
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             for (int member = 0; member < CROWD; member++) {
                 threads.execute(() -> gate.pass(command));
