@@ -73,7 +73,7 @@ public final class GatewayOperators {
 
     private GatewayOperators(Query query, PhysicalPlan plan, Optional<PendingRows> pending, Replanning replanning) {
         this.pending = pending;
-        this.tables = new TableSplits(plan, query.nodeCount(), query.sizes());
+        this.tables = new TableSplits(plan, query.nodeCount(), query.cores(), query.sizes());
         this.query = query;
         this.replanning = replanning;
         PlanFrontiers transfers = new PlanFrontiers(plan);

@@ -1,6 +1,7 @@
 package dev.tideline.dataflow.execution;
 
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.host.Sizes;
@@ -27,12 +28,19 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Cuts the tables that a plan scans into splits. */
-record TableSplits(PhysicalPlan plan, int nodeCount, Sizes sizes) {
+/**
+ * Cuts the tables that a plan scans into splits.
+ *
+ * @param cores of the whole cluster
+ */
+record TableSplits(PhysicalPlan plan, int nodeCount, int cores, Sizes sizes) {
     /** So few splits cost next to nothing, and even out the load better apart. */
     private static final int FEW_SEGMENTS = 512;
 
     private static final int FEW_SEGMENTS_PER_NODE = 32;
+
+    /** Among several cells a node gets its share at once, and each split costs its relay as much as it costs the node. */
+    private static final int SPLITS_PER_CORE_AMONG_CELLS = 8;
 
     /** The splits of a fragment whose source is a table. */
     List<Split> of(PlanFragment fragment) {
@@ -122,7 +130,7 @@ record TableSplits(PhysicalPlan plan, int nodeCount, Sizes sizes) {
     }
 
     private ScanSplits rowRanges(int id, Operation.Scan scan) {
-        record Cutting(int order, int nodeCount, int joinedRows, boolean usesIndex) {}
+        record Cutting(int order, int enoughSplits, int joinedRows, boolean usesIndex) {}
         int order =
                 scan.cut() instanceof Operation.Scan.LowestFirst(int ordinal) ? ordinal : SplitListing.Cut.AS_ARRIVED;
         SegmentList segments = segments(id).lasting();
@@ -130,13 +138,22 @@ record TableSplits(PhysicalPlan plan, int nodeCount, Sizes sizes) {
                 scan.cut() instanceof Operation.Scan.RowRanges && Pruning.usesIndex(scan.scan(), scan.condition());
         boolean areMany = segments(id).size() > Math.max(FEW_SEGMENTS, FEW_SEGMENTS_PER_NODE * nodeCount);
         int joinedRows = areMany ? sizes.mostJoinedRows() : 0;
+        int enoughSplits = enoughSplits(scan.cut());
         return segments.derived(
-                        new Cutting(order, nodeCount, joinedRows, usesIndex),
+                        new Cutting(order, enoughSplits, joinedRows, usesIndex),
                         ScanSplits.class,
                         () -> usesIndex
                                 ? ScanSplits.byIndexSection(segments.slices(), joinedRows)
-                                : ScanSplits.byMorsel(segments.slices(), order, nodeCount, joinedRows))
+                                : ScanSplits.byMorsel(segments.slices(), order, enoughSplits, joinedRows))
                 .withFresh(segments(id).passing());
+    }
+
+    /** A scan in order keeps fine splits, so that its seals close early. */
+    private int enoughSplits(Operation.Scan.Cut cut) {
+        int most = nodeCount * ScanSplits.MOST_SPLITS_PER_NODE;
+        return Cells.count(nodeCount) > 1 && cut instanceof Operation.Scan.RowRanges
+                ? Math.min(SPLITS_PER_CORE_AMONG_CELLS * cores, most)
+                : most;
     }
 
     private SegmentList segments(int scan) {

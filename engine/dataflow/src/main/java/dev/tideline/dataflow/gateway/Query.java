@@ -368,7 +368,7 @@ public final class Query {
     }
 
     /** In the whole cluster, if its nodes are like this one. */
-    int cores() {
+    public int cores() {
         // A node warms up before it knows of any members.
         return Math.max(1, nodeCount()) * host().cores();
     }

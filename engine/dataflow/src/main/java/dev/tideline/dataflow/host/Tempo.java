@@ -10,17 +10,19 @@ import dev.tideline.columns.table.Cells;
  * message takes its time from another query, and it says less still. journal/decisions/coordination/coordination-on-200-machines.md has the trials.
  */
 public enum Tempo {
-    ONE_CELL(0, 2, 8, 4, 30),
-    MANY_CELLS(15, 8, 16, 32, 100),
-    CROWDED(60, 100, 100, 64, 500);
+    ONE_CELL(0, 2, 8, 4, 30, 0),
+    MANY_CELLS(15, 8, 16, 32, 100, 300),
+    CROWDED(60, 100, 100, 64, 500, 4000);
 
     private final long slackNanos;
     private final long portionNanos;
     private final long reportNanos;
     private final long earlyNanos;
     private final long rideNanos;
+    private final long longestUnjudgedNanos;
 
-    Tempo(int slackMillis, int portionMillis, int reportMillis, int earlyMillis, int rideMillis) {
+    Tempo(int slackMillis, int portionMillis, int reportMillis, int earlyMillis, int rideMillis, int unjudgedMillis) {
+        this.longestUnjudgedNanos = unjudgedMillis * MILLISECOND;
         this.rideNanos = rideMillis * MILLISECOND;
         this.slackNanos = slackMillis * MILLISECOND;
         this.portionNanos = portionMillis * MILLISECOND;
@@ -58,6 +60,11 @@ public enum Tempo {
     /** The longest that news which nobody awaits is kept, so that it may ride with another message. */
     public long rideNanos() {
         return rideNanos;
+    }
+
+    /** Until most of a job's nodes have finished, or it is this old, none is pinged, hedged or asked for its splits. */
+    public long longestUnjudgedNanos() {
+        return longestUnjudgedNanos;
     }
 
     /** For how long a holder may leave a question unanswered. Among many cells, every shuffle catches some in a collection. */

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 public final class ScanSplits extends AbstractList<Split> {
 
     /** Beyond this, finer splits would balance the load no better, and only cost more to schedule. */
-    private static final int MOST_SPLITS_PER_NODE = 512;
+    public static final int MOST_SPLITS_PER_NODE = 512;
 
     private static final int MOST_MORSELS_PER_SPLIT = 16;
     private static final int MOST_SPLITS_TOLD_APART = 4096;
@@ -68,18 +68,18 @@ public final class ScanSplits extends AbstractList<Split> {
     }
 
     /**
-     * A split for each morsel, or for a few if there are very many.
+     * A split for each morsel, or for a few if there are more than enough.
      *
      * @param joinedRows as in {@link RowCut}
      */
-    public static ScanSplits byMorsel(List<Slice> slices, int order, int nodeCount, int joinedRows) {
+    public static ScanSplits byMorsel(List<Slice> slices, int order, int enoughSplits, int joinedRows) {
         // An estimate will do, and unpacks no page.
         long rows = slices.stream()
                 .mapToLong(slice ->
                         slice.page().rows() * slice.size() / slice.page().size())
                 .sum();
         // A power of two, so that splits, whose states are kept, seldom change as a table grows or dates move.
-        int fewest = Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_SPLITS_PER_NODE, 1, MOST_MORSELS_PER_SPLIT);
+        int fewest = Math.clamp(rows / MORSEL_ROWS / enoughSplits, 1, MOST_MORSELS_PER_SPLIT);
         int morsels = Integer.highestOneBit(2 * fewest - 1);
         return new ScanSplits(
                 new SplitListing.Cut(new RowCut(morsels * MORSEL_ROWS, joinedRows), order),

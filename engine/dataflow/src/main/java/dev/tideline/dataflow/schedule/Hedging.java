@@ -30,7 +30,6 @@ final class Hedging {
     private static final long LEAST_AGE_TO_ASK_EARLY = 40 * MILLISECOND;
 
     private static final long LEAST_WATCHED_AGE = 100 * MILLISECOND;
-    private static final long LONGEST_UNJUDGED = 4000 * MILLISECOND;
     private static final int TIMES_USUAL_IN_A_CROWD = 3;
 
     private final JobId id;
@@ -43,7 +42,7 @@ final class Hedging {
     private final List<NodeProgress> justHedged = new ArrayList<>();
     private Set<Integer> stuttering = Set.of();
     private long mostFinishedAt = NOT_YET;
-    private long crowdJudgedFrom = LONGEST_UNJUDGED;
+    private long judgedFrom;
 
     /** Among many nodes, a reducer is held up by its bursts of fetches, which its weight does not show. */
     private final long burstNanos;
@@ -63,6 +62,7 @@ final class Hedging {
         this.clock = clock;
         this.tempo = tempo;
         this.client = client;
+        this.judgedFrom = tempo.longestUnjudgedNanos();
         this.burstNanos = job.fragment().table().isPresent() ? 0 : tempo.slackNanos();
     }
 
@@ -75,8 +75,12 @@ final class Hedging {
         long now = clock.now();
         Lateness lateness = Lateness.of(attempts.assignees(), now);
         mostFinishedAt = Lateness.haveMostFinished(attempts.assignees()) ? Math.min(mostFinishedAt, now) : NOT_YET;
-        if (mostFinishedAt != NOT_YET) {
-            crowdJudgedFrom = Math.min(crowdJudgedFrom, TIMES_USUAL_IN_A_CROWD * mostFinishedAt + tempo.slackNanos());
+        if (mostFinishedAt == now) {
+            judgedFrom = Math.min(
+                    judgedFrom,
+                    tempo == Tempo.CROWDED
+                            ? TIMES_USUAL_IN_A_CROWD * now + tempo.slackNanos()
+                            : now + lateness.usualWait(attempts.assignees()));
         }
         if (!isTimeToJudge()) {
             return;
@@ -113,8 +117,10 @@ final class Hedging {
             return false;
         }
         for (NodeProgress node : attempts.assignees()) {
-            // In a crowd every node coordinates, and would keep pinging its whole cell.
-            boolean isWorthWatching = tempo == Tempo.CROWDED ? node.pingedAt != NOT_YET : node.sequence > 0;
+            // Among many cells every node coordinates, and would ping its whole cell whenever short jobs are held up.
+            boolean isWorthWatching = tempo == Tempo.CROWDED || clock.now() < tempo.longestUnjudgedNanos()
+                    ? node.pingedAt != NOT_YET
+                    : node.sequence > 0;
             if (isWorthWatching && node.node != id.coordinator()) {
                 health.watch(node.node, age);
             }
@@ -134,9 +140,9 @@ final class Hedging {
         return !known.containsAll(stuttering);
     }
 
-    /** In a crowd some nodes always have longer lines than others, and asking them about it only lengthens those. */
+    /** Among many cells some nodes always have longer lines than others, and asking them about it only lengthens those. */
     boolean isTimeToJudge() {
-        return tempo != Tempo.CROWDED || clock.now() >= crowdJudgedFrom;
+        return clock.now() >= judgedFrom;
     }
 
     /** A node that has been too slow to deliver its held pieces will be no quicker with its splits. */

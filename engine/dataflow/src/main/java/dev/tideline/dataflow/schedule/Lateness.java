@@ -43,6 +43,20 @@ record Lateness(double nanosPerWeight, double rivals, long now) {
                 count == 0 ? UNMEASURED_NANOS_PER_WEIGHT : paces[(count - 1) / 2], rivals / Math.max(1, count), now);
     }
 
+    /** The best pace of any node, or else the usual one. That node waited least, so this is about what the work itself takes. */
+    double quickestNanosPerWeight(Collection<NodeProgress> assignees) {
+        return assignees.stream()
+                .filter(NodeProgress::hasFinished)
+                .filter(node -> !node.hasBarelyBegun())
+                .mapToDouble(NodeProgress::nanosPerWeight)
+                .reduce(nanosPerWeight, Math::min);
+    }
+
+    /** For how much of the job's age the usual node has only waited. */
+    long usualWait(Collection<NodeProgress> assignees) {
+        return nanosPerWeight == 0 ? 0 : (long) (now * (1 - quickestNanosPerWeight(assignees) / nanosPerWeight));
+    }
+
     /** With only one or two at work there is nobody to compare with, and another attempt costs little. */
     static boolean haveMostFinished(Collection<NodeProgress> assignees) {
         int started = 0;

@@ -51,9 +51,14 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
             return false;
         }
         if (lateness.isLate(node, tempo.slackNanos())) {
-            return true;
+            // Less is sooner done again than asked for.
+            return tempo == Tempo.CROWDED
+                    || node.remainingWeight() * lateness.quickestNanosPerWeight(attempts.assignees())
+                            >= tempo.portionNanos();
         }
-        double pace = node.hasBarelyBegun() ? lateness.nanosPerWeight() : node.nanosPerWeight();
+        double pace = node.hasBarelyBegun()
+                ? lateness.quickestNanosPerWeight(attempts.assignees())
+                : node.nanosPerWeight();
         // In a crowd, a node that has finished this job is not idle, and the others are mostly waiting their turn.
         return tempo != Tempo.CROWDED
                 && Lateness.haveMostFinished(attempts.assignees())

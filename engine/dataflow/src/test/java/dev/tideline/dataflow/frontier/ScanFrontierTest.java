@@ -44,7 +44,7 @@ class ScanFrontierTest {
                     .segments()
                     .slices(),
             SplitListing.Cut.AS_ARRIVED,
-            100,
+            100 * ScanSplits.MOST_SPLITS_PER_NODE,
             0);
     private final ScanFrontier scan = new ScanFrontier(
             new Operation.Scan(
