@@ -62,6 +62,11 @@ public enum Tempo {
         return rideNanos;
     }
 
+    /** Likewise for the news that a query is over. Among many cells, a relay has work for a node only about twice a second. */
+    public long closingRideNanos() {
+        return this == MANY_CELLS ? 3 * rideNanos : rideNanos;
+    }
+
     /** Until most of a job's nodes have finished, or it is this old, none is pinged, hedged or asked for its splits. */
     public long longestUnjudgedNanos() {
         return longestUnjudgedNanos;

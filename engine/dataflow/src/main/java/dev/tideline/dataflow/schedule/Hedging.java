@@ -91,8 +91,10 @@ final class Hedging {
                 node.pingedAt = NOT_YET;
                 continue;
             }
-            keepAsking(node, now);
             long owed = attempts.weightOwedBy(node);
+            if (!lateness.isTooLittleToAskAbout(owed, attempts.assignees(), tempo)) {
+                keepAsking(node, now);
+            }
             long slack = Math.max(SLACK + burstNanos, client.leastPatienceNanos());
             if ((lateness.isSilent(node, owed, slack) && (allHandedOut || mostFinishedAt != NOT_YET))
                     || (isLate

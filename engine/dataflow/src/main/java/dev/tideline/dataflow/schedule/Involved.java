@@ -59,7 +59,7 @@ public final class Involved {
         Nodes nodes = byQuery.remove(news.query());
         if (nodes != null) {
             boolean isLight = nodes.bytesOnEach() < post.host().sizes().memory().mostDraftBytes() / 16;
-            tell(nodes, news, isLight ? health.tempo().rideNanos() : 0);
+            tell(nodes, news, isLight ? health.tempo().closingRideNanos() : 0);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tideline.dataflow.schedule;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
+import dev.tideline.dataflow.host.Tempo;
 import java.util.Arrays;
 import java.util.Collection;
 
@@ -44,7 +45,7 @@ record Lateness(double nanosPerWeight, double rivals, long now) {
     }
 
     /** The best pace of any node, or else the usual one. That node waited least, so this is about what the work itself takes. */
-    double quickestNanosPerWeight(Collection<NodeProgress> assignees) {
+    private double quickestNanosPerWeight(Collection<NodeProgress> assignees) {
         return assignees.stream()
                 .filter(NodeProgress::hasFinished)
                 .filter(node -> !node.hasBarelyBegun())
@@ -55,6 +56,13 @@ record Lateness(double nanosPerWeight, double rivals, long now) {
     /** For how much of the job's age the usual node has only waited. */
     long usualWait(Collection<NodeProgress> assignees) {
         return nanosPerWeight == 0 ? 0 : (long) (now * (1 - quickestNanosPerWeight(assignees) / nanosPerWeight));
+    }
+
+    /** Whether, in a short job among many cells, so much is done again for less than it would cost to ask its node about it. */
+    boolean isTooLittleToAskAbout(long weight, Collection<NodeProgress> assignees, Tempo tempo) {
+        return tempo == Tempo.MANY_CELLS
+                && now < tempo.longestUnjudgedNanos()
+                && weight * quickestNanosPerWeight(assignees) < 2.0 * tempo.portionNanos();
     }
 
     /** With only one or two at work there is nobody to compare with, and another attempt costs little. */

@@ -47,18 +47,13 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
 
     /** Among many cells, what is moved must outlast the two round trips that move it. A node always keeps one split. */
     private boolean isWorthAsking(NodeProgress node, Lateness lateness) {
-        if (node.owed.cardinality() <= 1) {
+        if (node.owed.cardinality() <= 1 || lateness.isTooLittleToAskAbout(node.remainingWeight(), attempts.assignees(), tempo)) {
             return false;
         }
         if (lateness.isLate(node, tempo.slackNanos())) {
-            // Less is sooner done again than asked for.
-            return tempo == Tempo.CROWDED
-                    || node.remainingWeight() * lateness.quickestNanosPerWeight(attempts.assignees())
-                            >= tempo.portionNanos();
+            return true;
         }
-        double pace = node.hasBarelyBegun()
-                ? lateness.quickestNanosPerWeight(attempts.assignees())
-                : node.nanosPerWeight();
+        double pace = node.hasBarelyBegun() ? lateness.nanosPerWeight() : node.nanosPerWeight();
         // In a crowd, a node that has finished this job is not idle, and the others are mostly waiting their turn.
         return tempo != Tempo.CROWDED
                 && Lateness.haveMostFinished(attempts.assignees())
@@ -70,7 +65,9 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
         int[] covered = straggler.owed.stream()
                 .filter(split -> attempts.isOwedBy(split, other -> !other.straggling))
                 .toArray();
-        if (now >= LEAST_JOB_AGE && covered.length > 0) {
+        if (now >= LEAST_JOB_AGE
+                && covered.length > 0
+                && !Lateness.of(attempts.assignees(), now).isTooLittleToAskAbout(attempts.weightOwedBy(straggler), attempts.assignees(), tempo)) {
             post.send(straggler.node, new Message.Recall(job, covered, true));
         }
     }
