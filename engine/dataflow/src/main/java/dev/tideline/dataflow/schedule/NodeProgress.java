@@ -40,6 +40,8 @@ final class NodeProgress {
     boolean awaitsSpread;
     /** It has dropped the job for want of memory, and has delivered nothing since. */
     boolean crowdedOut;
+    /** It has handed splits back unasked. It then soon looks idle, but other queries still have its cores. */
+    boolean wasFull;
     /** Its share of the backlog has been dealt to others, since the query found it unfit. */
     boolean unfit;
     /** It waits for a piece, and has had no list of them since it said so. */

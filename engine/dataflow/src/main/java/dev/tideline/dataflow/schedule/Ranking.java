@@ -60,6 +60,7 @@ record Ranking(
                         || unsteady
                         || spared
                         || candidate.crowdedOut
+                        || candidate.wasFull
                         || deadlines.storeFailures.hasFailed(node)
                         || client.shunned().contains(node)
                 ? Rank.LAST_RESORT

@@ -47,7 +47,8 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
 
     /** Among many cells, what is moved must outlast the two round trips that move it. A node always keeps one split. */
     private boolean isWorthAsking(NodeProgress node, Lateness lateness) {
-        if (node.owed.cardinality() <= 1 || lateness.isTooLittleToAskAbout(node.remainingWeight(), attempts.assignees(), tempo)) {
+        if (node.owed.cardinality() <= 1
+                || lateness.isTooLittleToAskAbout(node.remainingWeight(), attempts.assignees(), tempo)) {
             return false;
         }
         if (lateness.isLate(node, tempo.slackNanos())) {
@@ -67,7 +68,8 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
                 .toArray();
         if (now >= LEAST_JOB_AGE
                 && covered.length > 0
-                && !Lateness.of(attempts.assignees(), now).isTooLittleToAskAbout(attempts.weightOwedBy(straggler), attempts.assignees(), tempo)) {
+                && !Lateness.of(attempts.assignees(), now)
+                        .isTooLittleToAskAbout(attempts.weightOwedBy(straggler), attempts.assignees(), tempo)) {
             post.send(straggler.node, new Message.Recall(job, covered, true));
         }
     }

@@ -139,6 +139,7 @@ final class SplitAssigner {
     }
 
     void takeBack(NodeProgress sender, Message.Recalled recalled) {
+        sender.wasFull |= recalled.isFull();
         List<Integer> idle = idleNodes();
         long weight = 0;
         for (int split : Arrays.stream(recalled.splits()).sorted().toArray()) {
@@ -149,7 +150,7 @@ final class SplitAssigner {
             if (ledger.isCounted(split) || attempts.isOwedBy(split, _ -> true)) {
                 attempts.uncover(split);
             } else if (!backlog.deal(split, node -> idle.contains(node) ? Rank.GOOD : Rank.UNUSABLE)) {
-                deal(split, recalled.isFull() ? sender : null);
+                deal(split);
             }
         }
         sender.recalled(weight, recalled.remainingWeight());
@@ -246,14 +247,7 @@ final class SplitAssigner {
     }
 
     private void deal(int split) {
-        deal(split, null);
-    }
-
-    private void deal(int split, @Nullable NodeProgress lastResort) {
-        IntUnaryOperator ranks = node -> Math.max(
-                ranking.of(attempts.of(node)),
-                lastResort != null && node == lastResort.node ? Rank.LAST_RESORT : Rank.GOOD);
-        if (!backlog.deal(split, ranks)) {
+        if (!backlog.deal(split, node -> ranking.of(attempts.of(node)))) {
             attempts.uncover(split);
         }
     }

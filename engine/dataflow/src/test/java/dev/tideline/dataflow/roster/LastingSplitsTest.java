@@ -34,7 +34,8 @@ class LastingSplitsTest {
     void freshSplitsComeFirstUnderTheirOwnNumbersAndLeaveTheSharedOnesAlone() {
         SegmentList segments =
                 SETTLED.append(List.of(segment(12, Segment.FRESH))).segments();
-        ScanSplits shared = ScanSplits.byMorsel(segments.lasting().slices(), SplitListing.Cut.AS_ARRIVED, 3 * ScanSplits.MOST_SPLITS_PER_NODE, 0);
+        ScanSplits shared = ScanSplits.byMorsel(
+                segments.lasting().slices(), SplitListing.Cut.AS_ARRIVED, 3 * ScanSplits.MOST_SPLITS_PER_NODE, 0);
 
         ScanSplits all = shared.withFresh(segments.passing());
 

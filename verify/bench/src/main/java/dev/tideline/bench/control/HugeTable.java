@@ -136,7 +136,11 @@ final class HugeTable {
                     LargeSteps.NONE);
             SegmentList pruned =
                     ((ScanInput.Segments) physical.scans().values().iterator().next()).segments();
-            ScanSplits.byMorsel(pruned.slices(), SplitListing.Cut.AS_ARRIVED, NODES * ScanSplits.MOST_SPLITS_PER_NODE, SplitListing.Cut.MORSEL_ROWS);
+            ScanSplits.byMorsel(
+                    pruned.slices(),
+                    SplitListing.Cut.AS_ARRIVED,
+                    NODES * ScanSplits.MOST_SPLITS_PER_NODE,
+                    SplitListing.Cut.MORSEL_ROWS);
             left = pruned.size();
             processorMicros[run] =
                     (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startProcessorNanos) / 1000;

@@ -122,7 +122,8 @@ final class RandomFrontiers {
                                         slice -> slice.page().partition()))
                                 .values()),
                         FreshScans.of(Map.of()))
-                : ScanSplits.byMorsel(slices, SplitListing.Cut.AS_LISTED, ScanSplits.MOST_SPLITS_PER_NODE, 2 * (node.id() % 3));
+                : ScanSplits.byMorsel(
+                        slices, SplitListing.Cut.AS_LISTED, ScanSplits.MOST_SPLITS_PER_NODE, 2 * (node.id() % 3));
         BitSet uncounted = new BitSet();
         List<String> unread = new ArrayList<>();
         for (int split = 0; split < splits.size(); split++) {
