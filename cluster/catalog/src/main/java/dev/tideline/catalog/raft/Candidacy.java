@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ final class Candidacy {
 
     private final int self;
     private final long silenceNanos;
-    private final IntPredicate refusesConnections;
+    private final IntToDoubleFunction patience;
     private final IntPredicate isUnfit;
     private final Map<Integer, Answer> answers = new HashMap<>();
 
@@ -71,11 +72,12 @@ final class Candidacy {
     private long quietNanos;
     private long poll;
 
-    Candidacy(int self, Duration silence, IntPredicate refusesConnections, IntPredicate isUnfit) {
+    /** @param patience the share of that silence which a leader is allowed, by what else is known of it */
+    Candidacy(int self, Duration silence, IntToDoubleFunction patience, IntPredicate isUnfit) {
         this.isUnfit = isUnfit;
         this.self = self;
         this.silenceNanos = silence.toNanos();
-        this.refusesConnections = refusesConnections;
+        this.patience = patience;
     }
 
     /** So much time has passed, and Raft now has this role. */
@@ -211,8 +213,8 @@ final class Candidacy {
             return quietNanos >= FIRST_ELECTION_NANOS << Math.min(electionsSinceLeader - 1, MOST_DOUBLINGS);
         }
         return leader < 0
-                || quietNanos >= silenceNanos
-                || (leader != self && (refusesConnections.test(leader) || isUnfit.test(leader)));
+                || quietNanos >= silenceNanos * patience.applyAsDouble(leader)
+                || (leader != self && isUnfit.test(leader));
     }
 
     private void restart() {

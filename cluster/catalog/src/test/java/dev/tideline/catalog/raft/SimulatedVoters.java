@@ -43,7 +43,7 @@ final class SimulatedVoters {
             this.candidacy = new Candidacy(
                     number,
                     VoterSettings.leaderSilence(5),
-                    _ -> false,
+                    _ -> 1,
                     leader -> leader == 0 && findsLeaderUnfit.test(number));
             take(new Candidacy.Lead(0, 1, 0), 0);
         }
