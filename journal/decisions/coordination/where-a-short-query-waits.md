@@ -1,0 +1,85 @@
+# Where a short query waits among 200 machines
+
+Status: current
+
+In short: a log of every message of the working day, with the scheduler's choices taking turns by the clock; larger splits and fewer questions paid, and replica groups and impatience did not.
+
+2027-01-10. This follows [Where the time goes](../testing/where-the-time-goes.md).
+
+## The questions for real machines
+Written before the first run. One machine shares 32 cores among its nodes, so no wait that it shows is real, and the tail grows with the number of cells. So these need 200.
+1. On which hop does the typical query of the day wait, and the slowest: before the relays, in them, on the workers, or on the way up?
+2. Does the day pass for a crowd, and so get the patient tempo?
+3. What is gained if a light scan visits a third of the nodes? Three named racks give a layout in which a third of a cell has all its rows, so this can be tried before any placement is changed.
+4. What do fewer and larger splits gain?
+
+Before the second run:
+
+5. With the changes below and the others of that day, where is the time now, and are the slow spells gone?
+6. Which size of split is best, now that short queries pass long ones?
+7. Do the slow machines' own clients, and the others' commits, now keep their limits?
+
+## The first run
+It took 67 core-hours: 2751fc384 with a log of messages, on 200 machines of one core with 1.1 billion rows. The hosts were quiet, and withheld 1% of the time, against 5% in earlier runs. The answers were not checked, since the days were repeated on one table.
+Eight settings took turns every 8 s. So each has two or three spells of about 350 queries, and **a spell's median moves by a quarter with the queries that it happens to hold.**
+
+| ms: median; 90%; 99%, of queries that visit all cells | one at a time | the day with events |
+|---|--:|--:|
+| **in all** | **74; 132; 153** | **139; 424; 664** |
+| from its start until work leaves the gateway | 28; 64; 82 | 27; 83; 181 |
+| of that, planning | 14; 31; 53 | 16; 48; 128 |
+| in the usual cell: on the way down and up | 3; 11; 37 | 2; 15; 44 |
+| the relay deals and sends | 5; 9; 15 | 5; 10; 22 |
+| a worker has the job | 3; 12; 51 | 6; 53; 209 |
+| the cell is done | 20; 37; 74 | 36; 102; 275 |
+| the last cell is done | 27; 48; 82 | 74; 254; 466 |
+| from the last piece to the end | 1; 15; 25 | 1; 19; 77 |
+
+The mean core computed for 16% of the time, gave 6% to the network thread, 4% to compilers and 13% to the kernel and the tunnel, and was idle for 57%. Shuffles' fetches were 85% of all bytes.
+
+**Why the last were last.** In a light scan three of 170 workers were late, as a rule. Of those, 42% were in line behind another query, 36% had their message delayed, 9% were collecting and 7% were planning a query of their own.
+
+**The p99 is made by spells.** For two to four seconds, every query took five times as long, while the processors computed no more than before. Each spell began with two or three shuffles at once.
+A node's fetches rose from 25 a second to over 100, and the hosts withheld 6%. Then the scheduler made it worse: pings rose from 11 a second to 63, recalls from 1 to 16, and assignments from 55 to 105.
+
+## What was tried there
+| ms: median; 90%; 99% of all queries | one at a time | settled | with events |
+|---|--:|--:|--:|
+| as it was | 63; 125; 232 | 85; 290; 474 | 110; 373; 740 |
+| never taken for a crowd | 57; 132; 317 | 109; 356; 691 | 138; 727; 1,601 |
+| **and splits of eight morsels** | 47; 137; 179 | 82; 243; 514 | 91; 312; 625 |
+| never a crowd, and a third of the nodes | 65; 156; 277 | 92; 245; 465 | 130; 778; 1,445 |
+| both | 56; 137; 248 | 94; 248; 509 | 105; 334; 893 |
+| and free hedges after 6 ms, not 15 | 65; 144; 255 | 80; 206; 420 | 92; 244; 514 |
+| both, but always taken for a crowd | 65; 130; 268 | 109; 1,027; 1,661 | 101; 293; 503 |
+
+- **Replica groups: not built.** A third of the nodes each took three times as long, 11 ms against 3, and the idle ones were then given the rest. Always taken for a crowd, a query did keep to 84 to 118 nodes, and was no quicker.
+  It would also have moved most of 60 TB at an upgrade, and tripled what each cache must hold. The trial's switches are in the commit "Trial switches and a log of messages".
+- **Impatience: a wrong guess.** In a second day, a light scan's last cell took 43, 47 and 46 ms with hedges after 15, 6 and 2 ms. The usual cell took 24, so most of the wait is shared by all, and no second attempt can help it.
+- **That the crowd's tempo slows the day: a wrong guess too.** A third of the day's queries had it. With it always on, the network thread took 4.3% against 5.9, and the times were as good, but for one spell with six full collections.
+- **Larger splits** halved the relay's dealing, from 1.4 ms to 0.7, and took its whole decision from 4.9 to 3.6. Sixteen morsels were no worse than eight, and four were.
+
+## What was changed
+1. **Among several cells a scan has about eight splits for each core,** and not 512 for each node. Nodes of 64 cores are as before, and so is a scan in order.
+2. **A node may lag the median by as much as the median has waited,** up to a job's age of 300 ms. The quickest node's pace says how much was work. Until then nodes that are not late are not pinged either.
+3. **Nobody asks about work of under 16 ms,** by a ping or a recall. If it stays late, it is done again.
+4. **The news that a query is over waits 300 ms for a ride,** and not 100.
+5. **A node that has handed work back gets no more of that job.** It had looked idle, so it was the first to get what others handed back, and could not hand back twice.
+
+On 64 simulated nodes, each of which stops for 5 to 50 ms about ten times a second (`ShortScansTest`):
+
+| | median, ms | pings; recalls for a query | a node's packets |
+|---|--:|--:|--:|
+| as it was | 195 | 71; 24 | 15 |
+| with 2 | 187 | 29; 15 | 11 |
+| and 3 and 4 | 176 | 15; 8 | 9 |
+
+Over nine variations of `FullForAMomentTest` and of `CoordinationCostTest`'s crowd:
+
+| | what a full node adds at p90, ms | the crowd: thousands of answers an hour |
+|---|--:|--:|
+| without 5 | 50 to 129, mean 78 | 151 to 171 |
+| **with 5** | 32 to 93, mean 58 | 164 to 175 |
+| and busy nodes get the splits at once | 40 to 129, mean 76 | 134 to 168 |
+
+So that test's limit of 60 ms holds for its own seed, and for two variations in three.
