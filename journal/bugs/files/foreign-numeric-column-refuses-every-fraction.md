@@ -8,6 +8,6 @@ In short: it was read as a decimal of scale 0 that must not round.
 
 **Cause.** `GroupReading.unrounded` marked every decimal type as refusing digits beyond its scale. A `NUMERIC` has no fixed scale.
 
-**Fix.** Only a `DECIMAL(p,s)` is marked, for a file's values and for a folder's name.
+**Fix.** Only a `DECIMAL(p,s)` is marked, for a file's values and for a folder's name. A `NUMERIC[]` refused a file's `DECIMAL[]` for the same reason, in `FileFields`.
 
 **Test.** `ParquetFolderTest.aBareNumericKeepsEveryDigit`.

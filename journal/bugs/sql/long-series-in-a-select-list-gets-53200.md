@@ -13,3 +13,5 @@ In short: `unnest` now counts a series out, and needs no array of it.
 **Not chosen.** The recursion that serves other types takes a round for each value. Two levels of `unnest` would slow every short series.
 
 **Test.** `ConstantsTest.aLongSeriesMayStandInASelectList`, and the end of `functions.sql` for the ends of the integers.
+
+**Cost.** One row's series is made by one task, and a `LIMIT` over a table's series of 10^12 values did not end in 8 s. Such a query used to fail at once. It can be cancelled.

@@ -49,7 +49,7 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
     /** A number that does not fit, or a text that is no value of the type, fails when it is read. */
     boolean canHold(Type column, Type stored) {
         if (column.isArray() && stored.isArray()) {
-            return !column.element().isDecimal()
+            return column.element().kind() != Type.Kind.DECIMAL
                     ? canHold(column.element(), stored.element())
                     : stored.element().isDecimal()
                             && column.element().scale() >= stored.element().scale();

@@ -93,6 +93,10 @@ class ParquetFolderTest {
                 .containsExactly("1.25|0.000123|0.125", "3|7|0.125");
         assertThat(cluster.query(0, "SELECT spelled FROM bare WHERE fixed BETWEEN 1.2 AND 1.3 AND rate > 0.1"))
                 .containsExactly("0.000123");
+        write("bare_lists/a.parquet", "SELECT [1.25, NULL, 0.5]::DECIMAL(10,2)[] AS fixed, [3] AS whole");
+        run("CREATE FOREIGN TABLE bare_lists (fixed NUMERIC[], whole NUMERIC[]) FROM PARQUET '@/bare_lists'");
+        assertThat(cluster.query(0, "SELECT fixed[1], fixed[2], fixed[3] = 0.5, whole FROM bare_lists"))
+                .containsExactly("1.25|NULL|t|{3}");
     }
 
     @Test
