@@ -137,7 +137,16 @@ class DayTrafficTest {
                         .sorted(Comparator.reverseOrder())
                         .limit(9)
                         .toList());
-        assertThat(sent.messages.get("Fetch")).as("%s", sent.messages).isLessThan(20 * NODES);
+        assertThat(sent.messages.get("Fetch")).as("%s", sent.messages).isLessThan(9 * NODES);
+    }
+
+    @Test
+    void aFewOfTheCustomersGroupsNeedNoCombiners() {
+        Sent sent = run(100, "SELECT customer, sum(pieces) FROM events WHERE pieces < 5 GROUP BY customer");
+
+        assertThat(totals(sent)).isEqualTo(totals(event -> event.pieces < 5, Event::customer));
+        assertThat(sent.messages.get("Delegate")).as("one stage has relays").isLessThan(14);
+        assertThat(sent.allMessages()).as("%s", sent.messages).isLessThan(8 * NODES);
     }
 
     private static void assertOneScan(Sent sent, long mostBytes) {
