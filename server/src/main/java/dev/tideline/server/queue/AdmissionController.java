@@ -133,10 +133,10 @@ final class AdmissionController {
     private void admit(List<Claim> claims, int allClaims, Set<Integer> slow) {
         List<Integer> silent = claims.isEmpty() ? List.of() : gateways.overdue(nanos);
         int open = openSeats.of(host.seats());
-        // Each controller may also give out its share of the seats that nobody claims, since together those overfill
-        // nothing.
-        int mostAwaited = Math.max(MAX_UNCONFIRMED, open / SEATS_PER_UNCONFIRMED)
-                + Math.max(0, open - allClaims) / QueueHost.CONTROLLER_COUNT;
+        // While few queries ask, each controller may give out its share of the seats that nobody claims.
+        int mostAwaited = Math.max(
+                Math.max(MAX_UNCONFIRMED, open / SEATS_PER_UNCONFIRMED),
+                (open - allClaims) / QueueHost.CONTROLLER_COUNT);
         for (Claim claim : claims) {
             long awaited = unconfirmed.keySet().stream()
                     .filter(other -> slow.contains(other.node()) == slow.contains(claim.node()))
