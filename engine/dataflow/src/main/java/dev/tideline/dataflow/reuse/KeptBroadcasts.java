@@ -76,6 +76,7 @@ public final class KeptBroadcasts {
             return bytes + table.bytes();
         }
 
+        @SuppressWarnings("ReferenceEquality") // It only spares the hashing of rows that came from here.
         private boolean hasTheVeryBatches(List<Batch> others) {
             return size() == others.size() && IntStream.range(0, size()).allMatch(at -> get(at) == others.get(at));
         }
