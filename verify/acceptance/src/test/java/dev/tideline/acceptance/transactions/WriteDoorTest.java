@@ -391,14 +391,14 @@ class WriteDoorTest {
                 List.of("PRIMARY KEY (k))", "PRIMARY KEY (k)) PARTITION BY HASH (k) PARTITIONS 3", "UNIQUE (k))")) {
             ok(one, "DROP TABLE IF EXISTS meters; CREATE TABLE meters (k int, n int, " + shape);
             ok(one, "INSERT INTO meters SELECT g, 0 FROM generate_series(1, 5) g");
-            String bump = "INSERT INTO meters VALUES (%d, 0) ON CONFLICT (k) DO UPDATE SET n = meters.n + 1";
             Set<String> returned = ConcurrentHashMap.newKeySet();
             try (WireSession subscriber = new WireSession(cluster.url(0))) {
                 subscriber.post('Q', "SUBSCRIBE SELECT k, n FROM meters FROM NOW\0");
                 subscriber.readUntil('T');
                 inParallel(20, (client, session) -> {
                     for (int round = 0; round < 20; round++) {
-                        String own = bump.formatted(1 + (client + round) % 5);
+                        String own = "INSERT INTO meters VALUES (%d, 0) ON CONFLICT (k) DO UPDATE SET n = meters.n + 1"
+                                .formatted(1 + (client + round) % 5);
                         // Nobody may hear of what a transaction itself has replaced.
                         String reply = session.query(round % 4 == 0 ? own + "; " + own : own + " RETURNING k, n");
                         assertThat(reply).doesNotContain("error");
