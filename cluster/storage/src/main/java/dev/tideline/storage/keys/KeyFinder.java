@@ -67,8 +67,7 @@ public final class KeyFinder {
                 CHANNEL,
                 (_, request) -> request.length <= MAX_WITHDRAWAL_BYTES
                         ? serve(request)
-                        : CompletableFuture.supplyAsync(() -> serve(request), threads)
-                                .thenCompose(reply -> reply));
+                        : CompletableFuture.completedFuture(request).thenComposeAsync(this::serve, threads));
     }
 
     /**
