@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,16 @@ public final class Disk {
         void check() throws IOException;
     }
 
-    /** A folder for segments, and what must hold before anything in it is listed or written. */
-    public record Folder(Path path, Guard guard) {
+    /**
+     * A folder for segments, and what must hold before anything in it is listed or written.
+     *
+     * @param volume gives what to ask for the free space
+     */
+    public record Folder(Path path, Guard guard, Supplier<File> volume) {
+        public Folder(Path path, Guard guard) {
+            this(path, guard, () -> Mount.nearestExisting(path).toFile());
+        }
+
         public static Folder of(Path path) {
             return new Folder(path, () -> {});
         }
@@ -160,6 +169,11 @@ public final class Disk {
         return freeBytes - reservedBytes();
     }
 
+    /** A write is refused whole, so the very last of the room is never used. */
+    boolean isFull() {
+        return roomBytes() <= reservedBytes() / 8;
+    }
+
     /** A purge may also take half of what is reserved, or no delete could ever make room on a full disk. */
     public long roomForPurgesBytes() {
         return freeBytes - reservedBytes() / 2;
@@ -171,7 +185,7 @@ public final class Disk {
 
     /** Blocks, and so belongs in a watched call. */
     void measure() {
-        File existing = Mount.nearestExisting(folder()).toFile();
+        File existing = folder.volume().get();
         totalBytes = existing.getTotalSpace();
         freeBytes = existing.getUsableSpace();
     }

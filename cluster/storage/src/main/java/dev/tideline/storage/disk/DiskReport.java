@@ -22,7 +22,7 @@ public record DiskReport(
         long scarcePast) {
     public enum State {
         OK,
-        /** It takes no more segments. Its copies count. */
+        /** It takes no more segments, or only a few small ones. Its copies count. */
         FULL,
         /** Its last check did not pass. Its copies still count. */
         FAILING,
@@ -53,6 +53,6 @@ public record DiskReport(
         if (hasProblem) {
             return State.FAILING;
         }
-        return disk.roomBytes() > 0 ? State.OK : State.FULL;
+        return disk.isFull() ? State.FULL : State.OK;
     }
 }
