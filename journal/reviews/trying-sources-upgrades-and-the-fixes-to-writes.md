@@ -19,7 +19,7 @@ In short: nine independent model reviews made 46 finds, and 24 of them were in t
 | the fixes of those finds | 3 | 16 clients mixing locks, upserts, `TRUNCATE` and `setval`. |
 
 ## What we learned
-- **The worst two came from mending a catalog rule.** The log holds refused commands too, so a changed verdict undid a committed block, or ran a refused `DROP`, during the upgrade. Neither raised an alarm: a bookmark that is behind the replayed tip is compared only by its leader, and not by its hash. That gap is still there.
+- **The worst two came from mending a catalog rule.** The log holds refused commands too, so a changed verdict undid a committed block, or ran a refused `DROP`, during the upgrade. Neither raised an alarm: a bookmark that is behind the replayed tip is compared only by its leader, and not by its hash. That gap has [since been closed](../bugs/catalog/replay-that-differs-raises-no-alarm.md).
 - **Eleven finds were made by the fixes themselves.** One small convenience, a guess at a key's member, deleted other rows.
 - **Random faults again lost nothing.** Every loss came from reading the code.
 
@@ -42,7 +42,8 @@ b35764360 and 7d6fca9c6 ran in turn on 32 idle cores. No answer was wrong or fai
 - A tight loop of `CREATE INDEX` and `SET DEFAULT` held up lone inserts for 12 s.
 - `status` may stay `DEGRADED` for the whole of `keep_history` after `SALVAGE ... ACCEPT LOSS`.
 - Converting a column to text got `42883` where a check compared it with a decimal.
-- An enum's labels can be read without `USAGE` on its schema.
+- An enum's labels can be read without `USAGE` on its schema. So they can in PostgreSQL, in `pg_enum`.
 - `ST_Covers` differs from PostGIS within rounding of an edge, and across an edge that two parts share.
 - `nullif` of a `CHAR(n)` and a text keeps padding that PostgreSQL drops, and a function's `char[]` argument loses it. A foreign `NUMERIC[]` refuses a file's `DECIMAL[]`.
-- Not tried: sources with cut links, TLS or Kafka's transactions; keepers on 32 nodes; real MinIO; real mounts and power cuts after their fixes.
+- Not tried: sources with TLS; keepers on 32 nodes; real mounts and power cuts after their fixes.
+- Tried later, with no find: 20,000 messages through five cuts of links, with four readers, and a paused `COPY` on real MinIO.

@@ -28,7 +28,9 @@ public final class LastLoss {
 
     private static final int BEATS_BETWEEN_SEARCHES = 20;
 
-    private record Noted(int listings, long version) {}
+    private record Noted(int listings, long version) {
+        static final Noted UNREAD = new Noted(-1, OPEN);
+    }
 
     private final Catalog catalog;
     private final PeerHealth peers;
@@ -100,7 +102,7 @@ public final class LastLoss {
     }
 
     private boolean isRead(Disk disk) {
-        return notes.get(disk) instanceof Noted noted && noted.listings() == disk.listings();
+        return notes.getOrDefault(disk, Noted.UNREAD).listings() == disk.listings();
     }
 
     private boolean isOpen(Disk disk) {
@@ -108,7 +110,7 @@ public final class LastLoss {
     }
 
     private long versionOf(Disk disk) {
-        return notes.get(disk) instanceof Noted noted ? noted.version() : OPEN;
+        return notes.getOrDefault(disk, Noted.UNREAD).version();
     }
 
     private void read(Disk disk) {

@@ -130,8 +130,10 @@ final class RetiredCalls {
         long unheard = state.members().stream()
                 .filter(member -> switch (member.duty()) {
                     case ACTIVE ->
-                        !(replies.get(member.number()) instanceof CompletableFuture<byte[]> reply)
-                                || ByteBuffer.wrap(reply.join()).getLong() > horizon;
+                        !replies.containsKey(member.number())
+                                || ByteBuffer.wrap(replies.get(member.number()).join())
+                                                .getLong()
+                                        > horizon;
                     case DRAINING -> true;
                     case DRAINED -> false;
                 })
