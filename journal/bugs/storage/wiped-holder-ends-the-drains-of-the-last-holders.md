@@ -15,8 +15,10 @@ A disk with no note, a copy that is struck off, a failed disk and a damaged reti
 
 **Not chosen.** A census of the files that the past lists would be exact, but the leader would have to replay the whole window to name them. Always waiting for the window would keep a dead node `draining` for days.
 
+**A slip.** The note was first written to empty disks too, which may be the folder beneath a mount. `HealingTest` caught that.
+
 **Left.** An old disk is noticed by the listed files that it lacks. If every file that it missed has been retired since, it passes for whole.
 
-**Cost.** One small synced file for each disk. A new node counts as no witness for one window, as do all after the upgrade.
+**Cost.** One small synced file for each disk. A new node counts as no witness for one window, as do all after the upgrade, and one that restarts with a disk that has never had a file.
 
 **Tests.** `DrainTest.norWhileTwoLeaversAreOffAndTheThirdHolderWasWiped` and `norWhileTheOtherHoldersHaveLostTheirDisks`. Both failed before.

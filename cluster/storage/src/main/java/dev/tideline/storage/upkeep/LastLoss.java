@@ -28,8 +28,9 @@ public final class LastLoss {
 
     private static final int BEATS_BETWEEN_SEARCHES = 20;
 
-    private record Noted(int listings, long version) {
-        static final Noted UNREAD = new Noted(-1, OPEN);
+    /** @param mayBeOnDisk false if the disk surely has no note */
+    private record Noted(int listings, long version, boolean mayBeOnDisk) {
+        static final Noted UNREAD = new Noted(-1, OPEN, true);
     }
 
     private final Catalog catalog;
@@ -66,8 +67,8 @@ public final class LastLoss {
     synchronized void tend() {
         noteLosses();
         for (Disk disk : store.disks()) {
-            if (!disk.isDoubted() && !isRead(disk)) {
-                read(disk);
+            if (!disk.isDoubted() && !mayHaveNote(disk) && !isOpen(disk)) {
+                write(disk, versionOf(disk));
             }
         }
         if (store.disks().stream().noneMatch(this::isOpen) || peers.beats() < searchAtBeat) {
@@ -85,6 +86,9 @@ public final class LastLoss {
     }
 
     private synchronized void noteLosses() {
+        store.disks().stream()
+                .filter(disk -> !disk.isDoubted() && !isRead(disk))
+                .forEach(this::read);
         long losses = unnotedLosses.get();
         if (losses > 0
                 && store.disks().stream()
@@ -113,37 +117,47 @@ public final class LastLoss {
         return notes.getOrDefault(disk, Noted.UNREAD).version();
     }
 
+    private boolean mayHaveNote(Disk disk) {
+        return !isRead(disk) || notes.getOrDefault(disk, Noted.UNREAD).mayBeOnDisk();
+    }
+
     private void read(Disk disk) {
         int listings = disk.listings();
-        long version;
         try {
-            var fields =
-                    ByteBuffer.wrap(Arrays.copyOf(disk.change(() -> Files.readAllBytes(fileOf(disk))), 2 * Long.BYTES));
-            version = fields.getLong();
-            // A later one is from a history that has been given up.
-            if (fields.getLong() != ~version || version > catalog.local().version()) {
-                version = OPEN;
-            }
+            notes.put(
+                    disk,
+                    disk.change(() -> Files.notExists(fileOf(disk))
+                            ? new Noted(listings, OPEN, false)
+                            : new Noted(listings, versionIn(Files.readAllBytes(fileOf(disk))), true)));
         } catch (IOException _) {
-            version = OPEN;
+            notes.put(disk, new Noted(listings, OPEN, true));
         }
-        notes.put(disk, new Noted(listings, version));
+    }
+
+    private long versionIn(byte[] note) {
+        var fields = ByteBuffer.wrap(Arrays.copyOf(note, 2 * Long.BYTES));
+        long version = fields.getLong();
+        // A later one is from a history that has been given up.
+        return fields.getLong() == ~version && version <= catalog.local().version() ? version : OPEN;
     }
 
     private boolean write(Disk disk, long version) {
         int listings = disk.listings();
+        // An empty folder may be where the real disk has yet to be mounted, so the first note waits for the first file.
+        if (!mayHaveNote(disk) && disk.copies().isEmpty()) {
+            notes.put(disk, new Noted(listings, version, false));
+            return true;
+        }
+        byte[] note = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(version)
+                .putLong(~version)
+                .array();
         try {
             disk.change(() -> {
-                DurableFiles.createFolders(disk.folder());
-                DurableFiles.replace(
-                        fileOf(disk),
-                        ByteBuffer.allocate(2 * Long.BYTES)
-                                .putLong(version)
-                                .putLong(~version)
-                                .array());
+                DurableFiles.replace(fileOf(disk), note);
                 return version;
             });
-            notes.put(disk, new Noted(listings, version));
+            notes.put(disk, new Noted(listings, version, true));
             return true;
         } catch (IOException _) {
             // The disk may be full. The loss stays open, and this is tried again.
