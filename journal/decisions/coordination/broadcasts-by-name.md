@@ -4,7 +4,7 @@ Status: current
 
 In short: nodes keep the rows of recent broadcasts, and a gateway that keeps the very same rows sends only their name.
 
-2027-01-10.
+2027-01-10. [Small tables stay on the nodes](small-tables-stay-on-the-nodes.md) has since spared the gathering, and kept the join table.
 
 ## The problem
 In the working day on 200 one-core machines, each node sent 4.6 MB a second. Its network thread and the kernel took 29% of the core, and computing 22%.
