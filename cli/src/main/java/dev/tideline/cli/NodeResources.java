@@ -26,6 +26,8 @@ record NodeResources(long memoryBytes, int cores) {
 
     private static final long OVERHEAD_OF_COMPILING_EARLY = 64 * MEGABYTE;
 
+    private static final long LEAST_MEMORY_TO_PROMOTE_EARLY = 2048 * MEGABYTE;
+
     private static final Pattern SIZE = Pattern.compile("(\\d+(?:\\.\\d+)?)([mg])i?b?");
 
     NodeResources {
@@ -71,6 +73,11 @@ record NodeResources(long memoryBytes, int cores) {
         return (heapBytes() - cacheBytes()) / 3;
     }
 
+    /** One core takes seconds to fill a young generation of this size, so what outlasts two collections is a cache's. */
+    private int tenuringThreshold() {
+        return cores == 1 && memoryBytes >= LEAST_MEMORY_TO_PROMOTE_EARLY ? 1 : 2;
+    }
+
     List<String> command(NodeOptions options) {
         long heapBytes = heapBytes();
         List<String> command = new ArrayList<>(List.of(
@@ -83,8 +90,8 @@ record NodeResources(long memoryBytes, int cores) {
                 // copied often.
                 "-XX:SurvivorRatio=4",
                 "-XX:TargetSurvivorRatio=90",
-                "-XX:InitialTenuringThreshold=2",
-                "-XX:MaxTenuringThreshold=2",
+                "-XX:InitialTenuringThreshold=" + tenuringThreshold(),
+                "-XX:MaxTenuringThreshold=" + tenuringThreshold(),
                 // The serial collector would leave a second core idle for up to a third of a shuffle.
                 cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
                 "-XX:ActiveProcessorCount=" + cores,

@@ -1,8 +1,10 @@
 package dev.tideline.server;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.transport.ShortTurns;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -15,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * On a node of one core, each turn of the optimising compiler holds up a query for milliseconds, and the compiler is busy
- * for thousands of queries. So while the core has gaps, it gets only those. Once they are too few, it gets its usual share again.
+ * for thousands of queries. So while the core has gaps, it gets only those. Once they are too few for a second, it gets its usual share again.
  * The network thread and the collector go ahead of compilers and tasks alike, since every query waits for those two.
  */
 final class CompilerPriority {
@@ -26,6 +28,8 @@ final class CompilerPriority {
     private static final double USUAL_SHARE = 0.25;
 
     private static final double SHARE_THAT_SHOWS_GAPS = 0.4;
+
+    private static final int MAX_STARVED_LOOKS = 5;
 
     /** For how long a thread has run, and has waited for a processor. */
     record Times(long ranNanos, long waitedNanos) {
@@ -60,6 +64,16 @@ final class CompilerPriority {
         return sinceLastLook.ranNanos > wantedNanos * (didSoFar ? USUAL_SHARE : SHARE_THAT_SHOWS_GAPS);
     }
 
+    /**
+     * A burst of the node's own work is when its queries can least spare the compiler's share. Other programs get no such
+     * patience, since they would also keep the compiler from a collection that waits for it.
+     *
+     * @param processNanos what the whole process has used since the last look
+     */
+    static boolean waitsOutBurst(int starvedLooks, long processNanos) {
+        return starvedLooks <= MAX_STARVED_LOOKS && processNanos > LOOK_NANOS / 2;
+    }
+
     /** Elsewhere the compiler finds a core of its own, and other programs could starve it while a collection waits for it. */
     private static boolean isConfinedToOneCore() {
         try {
@@ -72,13 +86,19 @@ final class CompilerPriority {
 
     private static void govern(Path compiler) {
         long thread = Long.parseLong(compiler.getFileName().toString());
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         boolean onlyGaps = false;
+        int starvedLooks = 0;
         try {
             for (Times before = timesOf(compiler); ; ) {
+                long usedBefore = system.getProcessCpuTime();
                 LockSupport.parkNanos(LOOK_NANOS);
                 Times now = timesOf(compiler);
                 boolean wantsToRun = Files.readString(compiler.resolve("stat")).contains(") R ");
-                if (getsOnlyGaps(onlyGaps, now.since(before), wantsToRun) != onlyGaps) {
+                boolean hasGaps = getsOnlyGaps(onlyGaps, now.since(before), wantsToRun);
+                starvedLooks = onlyGaps && !hasGaps ? starvedLooks + 1 : 0;
+                if (hasGaps != onlyGaps
+                        && (hasGaps || !waitsOutBurst(starvedLooks, system.getProcessCpuTime() - usedBefore))) {
                     onlyGaps = !onlyGaps;
                     ShortTurns.keepToIdleTime(thread, onlyGaps);
                 }

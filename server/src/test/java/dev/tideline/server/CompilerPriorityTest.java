@@ -22,6 +22,13 @@ class CompilerPriorityTest {
         assertThat(getsOnlyGaps(false, percent(0, 0), false)).isFalse();
     }
 
+    @Test
+    void itWaitsASecondForTheNodesOwnWorkAndNotAtAllForOtherPrograms() {
+        assertThat(CompilerPriority.waitsOutBurst(5, LOOK_NANOS * 9 / 10)).isTrue();
+        assertThat(CompilerPriority.waitsOutBurst(6, LOOK_NANOS * 9 / 10)).isFalse();
+        assertThat(CompilerPriority.waitsOutBurst(1, LOOK_NANOS / 20)).isFalse();
+    }
+
     private static CompilerPriority.Times percent(int ran, int waited) {
         return new CompilerPriority.Times(LOOK_NANOS * ran / 100, LOOK_NANOS * waited / 100);
     }
