@@ -167,9 +167,15 @@ public final class Pass {
                     case Shuffle _ -> {
                         Reducers reducers = new Reducers(
                                 query, inputs.listed(), pipeline.divisibleInputs(), RowCost.of(pipeline.fragment()));
-                        Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes);
+                        boolean ofStates = inputs.madeAs().values().stream()
+                                .allMatch(made -> made.form() instanceof OutputForm.Partials);
+                        Optional<List<Split>> seated =
+                                atHomes ? Optional.empty() : reducers.onGrid(output, stripes, ofStates);
                         isOnGrid = seated.isPresent();
-                        yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
+                        yield seated.or(() -> ofStates && stripes == 0 && !atHomes
+                                        ? reducers.onRelays(output)
+                                        : Optional.empty())
+                                .orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
                     }
                 };
     }
