@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.CatalogLock;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.RowHash;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +24,17 @@ public final class NodeLocks {
     private static final Logger LOG = LoggerFactory.getLogger(NodeLocks.class);
     private static final long RENEWAL_NANOS = 1_500_000_000;
     private static final long NUDGE_NANOS = 1_000_000_000;
-    private static final long POLL_NANOS = 50_000_000;
     private static final Duration BRIEFLY = Duration.ofSeconds(1);
 
+    private static final int GATES = 16;
+
     final Catalog catalog;
+
+    /** By the lock's key, so that a crowd for one lock seldom delays a request for another. */
+    private final List<CommandGate> requests =
+            Stream.generate(CommandGate::new).limit(GATES).toList();
+
+    private final CommandGate releases = new CommandGate();
     private final Map<Thread, BooleanSupplier> sleepers = new ConcurrentHashMap<>();
     private final AtomicBoolean isListening = new AtomicBoolean();
     private final AtomicLong nudgedNanos = new AtomicLong(System.nanoTime());
@@ -38,6 +47,11 @@ public final class NodeLocks {
 
     public NodeLocks(Catalog catalog) {
         this.catalog = catalog;
+    }
+
+    Outcome take(CatalogLock lock, boolean waits) {
+        return requests.get(Math.floorMod(RowHash.mix(lock.key()), GATES))
+                .pass(() -> catalog.submit(new Command.TakeLock(lock, waits, true)));
     }
 
     synchronized void add(long id, BooleanSupplier isWanted) {
@@ -56,7 +70,7 @@ public final class NodeLocks {
             ids.forEach(wanted::remove);
         }
         if (!ids.isEmpty()) {
-            Cancellation.withoutStopping(() -> tell(new Command.KeepLocks(List.of(), ids)));
+            Cancellation.withoutStopping(() -> releases.pass(() -> tell(new Command.KeepLocks(List.of(), ids))));
         }
     }
 
@@ -100,7 +114,8 @@ public final class NodeLocks {
             while (!isOver.getAsBoolean()) {
                 meanwhile.run();
                 catalog.followClosely();
-                LockSupport.parkNanos(POLL_NANOS);
+                LockSupport.parkNanos(Duration.ofMillis(CommandGate.pollMillis(sleepers.size()))
+                        .toNanos());
             }
         } finally {
             sleepers.remove(Thread.currentThread());
@@ -145,12 +160,12 @@ public final class NodeLocks {
         return isRenewing;
     }
 
-    private boolean tell(Command command) {
+    private Outcome tell(Command command) {
         try {
-            return catalog.submit(command) instanceof Outcome.Saved;
+            return catalog.submit(command);
         } catch (RuntimeException | OutOfMemoryError failure) {
             LOG.debug("Could not renew or release locks", failure);
-            return false;
+            return new Outcome.Unknown("this node failed to tell the catalog");
         }
     }
 }
