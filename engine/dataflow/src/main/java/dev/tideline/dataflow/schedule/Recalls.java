@@ -47,7 +47,8 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
 
     /** Among many cells, what is moved must outlast the two round trips that move it. A node always keeps one split. */
     private boolean isWorthAsking(NodeProgress node, Lateness lateness) {
-        if (node.owed.cardinality() <= 1) {
+        if (node.owed.cardinality() <= 1
+                || lateness.isTooLittleToAskAbout(node.remainingWeight(), attempts.assignees(), tempo)) {
             return false;
         }
         if (lateness.isLate(node, tempo.slackNanos())) {
@@ -65,7 +66,10 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
         int[] covered = straggler.owed.stream()
                 .filter(split -> attempts.isOwedBy(split, other -> !other.straggling))
                 .toArray();
-        if (now >= LEAST_JOB_AGE && covered.length > 0) {
+        if (now >= LEAST_JOB_AGE
+                && covered.length > 0
+                && !Lateness.of(attempts.assignees(), now)
+                        .isTooLittleToAskAbout(attempts.weightOwedBy(straggler), attempts.assignees(), tempo)) {
             post.send(straggler.node, new Message.Recall(job, covered, true));
         }
     }
