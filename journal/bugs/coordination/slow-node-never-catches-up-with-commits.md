@@ -30,6 +30,6 @@ One run each, of 15 to 20 s, on five cores of a busy machine. All rows have writ
 
 **Cost.** The service needs `LimitRTPRIO=1`. A real-time thread that spins on a queue whose writer it has displaced would hold one core until Linux steps in, for up to a second. That was not seen.
 
-**Still open.** A block's `UPDATE` or upsert, a write with `RETURNING`, a definition and a large `COPY` wait for the copy. So does a write that began before the verdict. The case's worst times were 4.5 and 4.3 s, against a limit of 2 s over the healthy time. A young collection takes 1.5 s there.
+**Still open.** A block's `UPDATE` or upsert, a write with `RETURNING`, a definition and a large `COPY` wait for the copy. So may a write that began before the verdict. In one run of the case that got `58000`, since the network thread now ran, and so its read's patience did too. A slow node whose voters are well now waits. The case's worst times were 4.5 and 4.3 s, against a limit of 2 s over the healthy time. A young collection takes 1.5 s there.
 
 **Tests.** `PassedStatementTest`, `SlowGatewayTest.otherNodesDescribeAndRunItsLoneWrites` and `SharedReadsTest.aSlowNodeAppliesOthersEntriesOnlyAsFarAsTheLastDefinition`. Nothing tests the priorities, which are a matter of time.

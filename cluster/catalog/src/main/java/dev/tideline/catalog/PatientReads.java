@@ -1,5 +1,6 @@
 package dev.tideline.catalog;
 
+import java.util.List;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -105,6 +106,13 @@ record PatientReads(
         return tryRead(reads.read(), patience);
     }
 
+    /** A slow node may take long to apply what the voters have, which is no reason to say that it cannot reach them. */
+    private boolean isOnlyBehind() {
+        List<Integer> voters = tree.get().voters();
+        return liveness.health().isSlow(self)
+                && 2 * voters.stream().filter(liveness::isWell).count() > voters.size();
+    }
+
     /**
      * Null if it gave up. It waits in slices, so that a pause of this process costs only one of them. A slice in which the
      * network thread did not get round to its sockets costs nothing, since the answers may lie there unread.
@@ -129,7 +137,7 @@ record PatientReads(
                 } catch (TimeoutException stillWaiting) {
                     LOG.trace("Still waiting for three voters");
                 }
-                waited += lag.ticks() == ticks ? 0 : POLL_MILLIS;
+                waited += lag.ticks() == ticks || (patience.equals(READ_PATIENCE) && isOnlyBehind()) ? 0 : POLL_MILLIS;
             }
             return null;
         } catch (ExecutionException e) {
