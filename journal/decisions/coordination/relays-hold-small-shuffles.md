@@ -27,7 +27,7 @@ A lost relay costs its cell's scan again, so only drafts that begin in a job's f
 | query | before | larger fetches alone | relays hold, and reduce |
 |---|---|---|---|
 | top customers, of 8 MB of states | 1,105 packets, 64 ms | | 803 packets, 49 ms |
-| top customers, of 34 MB | 3,778 packets, 72 ms | about 1,300 packets, 127 ms | 946 packets, 112 ms |
+| top customers, of 34 MB | 3,778 packets, 72 ms | 1,297 packets, 127 ms | 946 packets, 112 ms |
 
 The larger is slower when it is alone, since a relay takes in its cell's bytes by itself. In `DayTrafficTest`, larger fetches alone took a shuffle from 3,562 fetches to 1,533.
 

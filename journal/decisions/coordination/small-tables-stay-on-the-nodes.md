@@ -20,7 +20,7 @@ So it shuffled the events themselves, by a skewed key.
 |---|---|---|---|
 | Above 32 nodes, a whole table that nodes can keep is broadcast | 30 days of events by tier | 16,034 packets, 175 MB, 362 hedges, 252 ms | 599 packets, 0.4 MB, 19 ms, with the next two |
 | A gateway takes kept rows in place of the stage that gathers them | a join that was broadcast already | 624 packets, 647 KB at the gateway, 37 ms | 600 packets, 43 KB, 22 ms |
-| The dense join table is kept with the rows, and its bits are the scan's filter | the same | building both was 38% of its processor time | 1,246 ms of processor became 815, with the last |
+| The dense join table is kept with the rows, and its bits are the scan's filter | the same | building both was 38% of its processor time | not timed alone |
 | A broadcast to a table of at most 16 segments is not charged for 200 nodes | 110,000 events joined to the customers | 1,736 packets, 3 MB, 88 ms | 1,049 packets, 9 MB, 73 ms |
 
 ## Knowing rows without reading them
