@@ -1,6 +1,5 @@
 package dev.tideline.catalog;
 
-import java.util.List;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -14,6 +13,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.transport.LoopLag;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
