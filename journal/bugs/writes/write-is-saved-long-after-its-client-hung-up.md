@@ -17,3 +17,5 @@ In short: a statement that slept never looked for its client.
 **Cost.** A waiting session reads its socket four times a second.
 
 **The test failed once,** at a load of 114: the batch was saved. We found two ways by reading, proved neither, and closed both. Its wait for the batch's request could end on a request that an earlier client had left, so the batch never waited. And its close did not wait until the node had the hang-up.
+
+That test failed once under overload, and two races in it were closed. Its steps were later replayed 93 times, by a script, on a core that three busy loops shared. None saved a row, with or without the test's lingering close, so the cause is still not proved.

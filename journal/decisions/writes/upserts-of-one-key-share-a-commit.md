@@ -20,3 +20,5 @@ A row that its own transaction replaces is still never written. If a file would 
 **The risk.** The rows to mask are found by `PartitionOrder.placesOf`, which must agree with the order in which `SegmentCutter` writes them. `SegmentCutterTest.rowsLieWhereTheirPlacesSay` holds the two together.
 
 **Tests.** `WriteDoorTest.upsertsOfBusyKeysEachKeepTheirOwnRows`, and `WaitingInsertsTest.upsertsOfOneKeyShareACommitWhichHasEachOnesLastRow`.
+
+**Figures.** 16 clients on five nodes that shared three cores, in two runs of four seconds. Through one gateway they made 188 and 261 upserts a second of one key, and 249 and 301 with a key each. Through five it was 59 and 84, against 66 and 81, since gateways still take turns. The nodes were cold, so compare these only with each other.
