@@ -64,14 +64,13 @@ final class SampledRows {
         });
     }
 
-    /** How many combinations these columns have in all the table's rows that meet the condition. */
+    /**
+     * How many combinations these columns have in all the table's rows that meet the condition. If the sample has too few
+     * to tell, that is as many as the rows, and the caller knows better from the columns' own counts.
+     */
     double distinct(List<Integer> ordinals) {
         return bounded(distinctCounts).computeIfAbsent(ordinals, _ -> {
-            List<Vector> columns = ordinals.stream()
-                    .map(ordinal -> sample.column(ordinal).gather(hits, hits.length))
-                    .toList();
-            long[] hashes = Arrays.copyOf(RowHash.of(columns, hits.length), hits.length);
-            Arrays.sort(hashes);
+            long[] hashes = sortedHashes(ordinals);
             double seen = 0;
             double once = 0;
             double twice = 0;
@@ -83,8 +82,39 @@ final class SampledRows {
                 twice += to - from == 2 ? 1 : 0;
                 thrice += to - from == 3 ? 1 : 0;
             }
-            return new DistinctValues(seen, once, twice, thrice).inTable(rate());
+            return ordinals.size() > 1 && 2 * once > seen && rate() < 1 && repeatOnlyByChance(ordinals, hashes)
+                    ? hits.length / rate()
+                    : new DistinctValues(seen, once, twice, thrice).inTable(rate());
         });
+    }
+
+    /** Skewed columns repeat together wherever their commonest values meet, which says nothing of how many pairs there are. */
+    private boolean repeatOnlyByChance(List<Integer> ordinals, long[] hashes) {
+        double pairsOfRows = hits.length * (hits.length - 1.0) / 2;
+        double expected = pairsOfRows;
+        for (int ordinal : ordinals) {
+            expected *= equalPairs(sortedHashes(List.of(ordinal))) / pairsOfRows;
+        }
+        double seen = equalPairs(hashes);
+        return seen - 2 * Math.sqrt(seen) <= 2 * expected;
+    }
+
+    private long[] sortedHashes(List<Integer> ordinals) {
+        List<Vector> columns = ordinals.stream()
+                .map(ordinal -> sample.column(ordinal).gather(hits, hits.length))
+                .toList();
+        long[] hashes = Arrays.copyOf(RowHash.of(columns, hits.length), hits.length);
+        Arrays.sort(hashes);
+        return hashes;
+    }
+
+    private static double equalPairs(long[] sorted) {
+        double pairs = 0;
+        for (int from = 0, to; from < sorted.length; from = to) {
+            to = endOfRun(sorted, from);
+            pairs += (to - from) * (to - from - 1.0) / 2;
+        }
+        return pairs;
     }
 
     /** How many pairs of one of these rows and one of the others have equal keys. A row is not paired with itself. */

@@ -72,7 +72,7 @@ record GroupingCosts(Estimates estimates, int nodes, Plan.Aggregate grouping, Li
         if (earlyKeys.isEmpty() || rows < FEWEST_ROWS) {
             return 0;
         }
-        double groups = Math.min(rows, earlyGroups(chain, earlyKeys));
+        double groups = estimates.distinct(chain.base(), earlyKeys);
         double share = groups / rows;
         double mostGroups = share * estimates.rows(chain.top());
         // Within one stage, the joins' keys filter the scan before its rows are grouped.
@@ -85,17 +85,6 @@ record GroupingCosts(Estimates estimates, int nodes, Plan.Aggregate grouping, Li
         double after = reaching * grouping(chain.base(), earlyKeys, subtotals, rows, groups)
                 + afterBase(chain, share, mostGroups);
         return after < MOST_SHARE_OF_COST * before ? before - after : 0;
-    }
-
-    /** A few sampled rows show only the commonest pairs of skewed keys, and so may foresee fewer pairs than one key has values. */
-    private double earlyGroups(JoinChain chain, List<Integer> earlyKeys) {
-        double groups = estimates.distinct(chain.base(), earlyKeys);
-        if (chain.joins().size() > 1 && earlyKeys.size() > 1) {
-            for (int key : earlyKeys) {
-                groups = Math.max(groups, estimates.domain(chain.base(), key));
-            }
-        }
-        return groups;
     }
 
     /** The joins and the last grouping, if only this share of the base's rows come to them. */
