@@ -72,7 +72,11 @@ class DayTrafficTest {
                 LongStream.range(0, CUSTOMERS)
                         .mapToObj(id -> List.of(id, id % 3))
                         .toList());
-        trial.on(SIZES, NODES, segment -> {
+        start(SIZES);
+    }
+
+    private void start(Sizes sizes) {
+        trial.on(sizes, NODES, segment -> {
             int first = segment.partition() * NODES / PARTITIONS;
             int cell = Cells.of(first, NODES);
             int from = cell * Cells.NODES_PER_CELL;
@@ -104,6 +108,20 @@ class DayTrafficTest {
 
         assertThat(totals(sent)).isEqualTo(totals(event -> event.pieces == 7, event -> event.customer % 3));
         assertOneScan(sent, 250_000);
+    }
+
+    @Test
+    void aTableThatTheNodesHaveNoRoomToKeepIsNotSentToAll() {
+        Memory usual = Memory.USUAL;
+        start(SIZES.with(
+                new Memory(usual.mostDraftBytes(), usual.mostShelvedBytes(), usual.mostReducerBytes(), 100_000)));
+        Sent sent = run(
+                100,
+                "SELECT tier, sum(pieces) FROM events e JOIN customers c ON c.customer = e.customer"
+                        + " WHERE pieces = 7 GROUP BY tier");
+
+        assertThat(totals(sent)).isEqualTo(totals(event -> event.pieces == 7, event -> event.customer % 3));
+        assertThat(sent.messages).containsKey("Fetch");
     }
 
     @Test

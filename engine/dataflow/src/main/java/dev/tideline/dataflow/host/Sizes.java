@@ -34,6 +34,9 @@ public record Sizes(
     /** Making, dealing and sending so many takes a scheduler about 10 ms. */
     private static final int USUAL_SPLITS_AT_ONCE = 4096;
 
+    /** That leaves about a sixtieth of a node's memory for queries. */
+    private static final int GATEWAY_BYTES_PER_KEPT = 6;
+
     public static final Sizes USUAL = new Sizes(
             1 << 18, 1 << 22, 1 << 22, 8192, 20_000, Broadcasts.USUAL_MOST_ROWS, 40_000, 4 << 20, Memory.USUAL);
 
@@ -72,6 +75,7 @@ public record Sizes(
                 mostGatewayGroups,
                 mostGatewayJoinRows,
                 mostBroadcastRows,
+                memory.mostGatewayBytes() / GATEWAY_BYTES_PER_KEPT,
                 mostGatheredEdges,
                 mostRowsWrittenByGateway());
     }

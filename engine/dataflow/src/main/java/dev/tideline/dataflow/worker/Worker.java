@@ -45,7 +45,7 @@ public final class Worker {
     private static final int MOST_EXCUSES = 8;
 
     /** Many light queries are no crowd. Taken for one, they would be judged more patiently, last longer, and seem more still. */
-    private static final double LEAST_CROWDED_SHARE = 0.6;
+    private static final double LEAST_CROWDED_SHARE = 0.35;
 
     private final class Visit implements Siblings {
         final MemoryBudget budget;

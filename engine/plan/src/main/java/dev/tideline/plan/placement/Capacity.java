@@ -10,6 +10,7 @@ import dev.tideline.columns.table.Segment;
  * @param mostGatewayGroups more groups are merged by reducers
  * @param mostGatewayRows a larger input is joined, windowed or compared by workers
  * @param mostBroadcastRows a larger right side is shuffled
+ * @param mostKeptBytes a larger broadcast is not kept by the nodes, and so is sent only where a shuffle would cost more
  * @param mostGatheredEdges a recursion over more edges goes to them
  * @param mostRowsWrittenByGateway a larger result is stored by the workers
  */
@@ -21,6 +22,7 @@ public record Capacity(
         long mostGatewayGroups,
         long mostGatewayRows,
         long mostBroadcastRows,
+        long mostKeptBytes,
         long mostGatheredEdges,
         long mostRowsWrittenByGateway) {
 

@@ -129,7 +129,8 @@ final class JoinPlacement {
     private boolean isTooLargeToBroadcast() {
         long mostRows = planner.capacity.mostBroadcastRows();
         Broadcasts broadcasts = new Broadcasts(planner.capacity.nodes(), mostRows);
-        if (broadcasts.areKept(join.right(), rightRows(), volume(join.right())) || goesToFewNodes()) {
+        boolean hasRoom = volume(join.right()) * Long.BYTES <= (double) planner.capacity.mostKeptBytes();
+        if (hasRoom && (broadcasts.areKept(join.right(), rightRows(), volume(join.right())) || goesToFewNodes())) {
             return false;
         }
         return rightStreams
