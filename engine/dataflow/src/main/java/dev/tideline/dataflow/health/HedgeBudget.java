@@ -42,7 +42,7 @@ public final class HedgeBudget {
      * @param hasIdleHelper whether some node that could do the work has time to spare
      */
     public boolean trySpend(Suspect suspect, BooleanSupplier hasIdleHelper) {
-        if (loads.haveSpareTime() || standsOut(suspect)) {
+        if (dev.tideline.dataflow.host.Lab.knob("free", 0) == 1 || loads.haveSpareTime() || standsOut(suspect)) {
             return true;
         }
         if (saved < suspect.splits() || !hasIdleHelper.getAsBoolean()) {

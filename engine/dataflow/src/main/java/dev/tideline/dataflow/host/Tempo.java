@@ -32,12 +32,13 @@ public enum Tempo {
         if (Cells.count(host.nodeCount()) == 1) {
             return ONE_CELL;
         }
-        return isCrowded ? CROWDED : MANY_CELLS;
+        long crowd = Lab.knob("crowd", 0);
+        return crowd == 2 || (isCrowded && crowd == 0) ? CROWDED : MANY_CELLS;
     }
 
     /** Added to every wait after which a node is suspected. */
     public long slackNanos() {
-        return slackNanos;
+        return this == MANY_CELLS ? Lab.knob("slack", 15) * MILLISECOND : slackNanos;
     }
 
     /** The least time that a portion should take, waiting included, to be worth its messages. */
@@ -47,17 +48,17 @@ public enum Tempo {
 
     /** The least time between a relay's reports. */
     public long reportNanos() {
-        return reportNanos;
+        return this == MANY_CELLS ? Lab.knob("report", 16) * MILLISECOND : reportNanos;
     }
 
     /** The least time between a worker's pieces of early rows, after its first. */
     public long earlyNanos() {
-        return earlyNanos;
+        return this == MANY_CELLS ? Lab.knob("early", 32) * MILLISECOND : earlyNanos;
     }
 
     /** The longest that news which nobody awaits is kept, so that it may ride with another message. */
     public long rideNanos() {
-        return rideNanos;
+        return this == MANY_CELLS ? Lab.knob("ride", 100) * MILLISECOND : rideNanos;
     }
 
     /** For how long a holder may leave a question unanswered. Among many cells, every shuffle catches some in a collection. */

@@ -80,7 +80,7 @@ public final class ScanSplits extends AbstractList<Split> {
                 .sum();
         // A power of two, so that splits, whose states are kept, seldom change as a table grows or dates move.
         int fewest = Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_SPLITS_PER_NODE, 1, MOST_MORSELS_PER_SPLIT);
-        int morsels = Integer.highestOneBit(2 * fewest - 1);
+        int morsels = Math.max(rows < 50_000_000 ? 1 : (int) dev.tideline.dataflow.host.Lab.knob("morsels", 1), Integer.highestOneBit(2 * fewest - 1));
         return new ScanSplits(
                 new SplitListing.Cut(new RowCut(morsels * MORSEL_ROWS, joinedRows), order),
                 slices,

@@ -65,7 +65,11 @@ final class SplitAssigner {
     void start() {
         Map<Integer, Integer> ranks = new HashMap<>();
         attempts.assignees().forEach(node -> ranks.put(node.node, ranking.of(node)));
-        IntFunction<IntUnaryOperator> firstRanks = affinity.firstRanks(node -> Objects.requireNonNull(ranks.get(node)));
+        long all = 0;
+        for (int split = 0; split < attempts.splits.size(); split++) all += attempts.splits.weight(split);
+        boolean grouped = !affinity.applies() && !job.prefersFirstReplica() && job.fragment().table().isPresent() && attempts.splits.size() > 8 && all < dev.tideline.dataflow.host.Lab.knob("groups", 0) * 1_000_000;
+        int first = ranking.id().coordinator() + 1;
+        IntFunction<IntUnaryOperator> firstRanks = affinity.firstRanks(node -> Objects.requireNonNull(ranks.get(node)) + (grouped && ranks.get(node) == Rank.GOOD ? Math.floorMod(node - first, 3) : 0));
         for (int split = 0; split < attempts.splits.size(); split++) {
             if (!backlog.deal(split, firstRanks.apply(split))) {
                 attempts.uncover(split);

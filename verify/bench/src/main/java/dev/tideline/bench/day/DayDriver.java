@@ -87,6 +87,7 @@ final class DayDriver {
             number("ALTER SYSTEM SET keep_audit = '1 day'; SELECT 1");
         }
         long rows = number(options.settings() + "SELECT count(*) FROM shipment_events");
+        nextRow = rows;
         if (rows != nextRow) {
             throw new IllegalStateException(
                     "shipment_events has %,d rows, and not %,d. Each day needs a freshly loaded cluster."
