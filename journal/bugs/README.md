@@ -4,7 +4,7 @@ Generated: see [the journal](../README.md).
 
 ## access
 - [A fresh view lent its rights to a function](access/a-fresh-view-lent-its-rights-to-a-function.md)
-- [A table in an aliased join keeps its old whole row in a dump](access/aliased-join-keeps-an-old-whole-row.md) (**open**): There it is printed as a subquery of its old columns.
+- [A table in an aliased join kept its old whole row in a dump](access/aliased-join-keeps-an-old-whole-row.md): the join now becomes the subquery, and the table stays a table.
 - [`ALTER CONNECTION` undid another's change](access/alter-connection-undoes-anothers-change.md): the twin of a bug in `ALTER LOCATION`.
 - [ALTER LOCATION put old keys back](access/alter-location-undoes-a-confirmed-change-of-keys.md)
 - [An old snapshot kept a policy's old function](access/an-old-snapshot-kept-a-policys-old-function.md)
@@ -15,13 +15,14 @@ Generated: see [the journal](../README.md).
 - [COMMIT did not ask which policies apply](access/commit-does-not-ask-which-policies-apply.md): A commit checked privileges and the texts of policies, but not what makes a policy apply.
 - [Converting a column opened a policy that reads it](access/converting-a-column-opens-a-policy-that-reads-it.md): a subquery lost its column, and the name went to the outer table's.
 - [A costly verifier starved a node](access/costly-verifier-starves-a-node.md)
+- [A crash loses the last audit entries](access/crash-loses-the-last-audit-entries.md) (**open**): a killed process now loses about 20 ms of them, but a power cut or a lost disk still loses five seconds.
 - [`down` lost the last audit entries](access/down-loses-the-last-audit-entries.md): the nodes that stopped last found no three replicas.
 - [A dropped user made an admin](access/dropped-user-comes-back-as-admin.md)
 - [A dropped user's policy was dumped for everyone](access/dropped-users-policy-is-dumped-for-everyone.md): an unknown id was listed as OID zero, which means PUBLIC.
 - [Dropping a moved table opened its past](access/dropping-a-moved-table-opens-its-past.md)
 - [A dump forgot default privileges](access/dump-forgets-default-privileges.md): `pg_default_acl` was empty.
 - [A dump let writers create in public again](access/dump-lets-writers-create-in-public-again.md): pg_dump revokes only what PostgreSQL's `public` begins with.
-- [Those who left under b35764360 have no groups to keep](access/earlier-leavers-have-no-groups.md) (**open**): Their views still fail.
+- [Those who left under b35764360 have no groups to keep](access/earlier-leavers-have-no-groups.md) (**no fix**): Their views still fail.
 - [A leaver's views stopped working for everyone](access/leavers-views-stop-working-for-everyone.md): leaving took away the groups with whose rights her views read.
 - [A lost file of the audit trail stopped every backup](access/lost-audit-file-stops-every-backup.md): no statement could name the trail's table, not even `SALVAGE`.
 - [Many connections guess a password faster than one](access/many-connections-guess-faster.md) (**no fix**)
@@ -85,7 +86,7 @@ Generated: see [the journal](../README.md).
 - [Elections waited for the voters that were silent](catalog/elections-wait-for-silent-voters.md): two mechanisms started elections, and a candidate of one could not vote for the other's until its own round had timed out.
 - [Enums ran out of OIDs, and their tables could not be loaded](catalog/enums-ran-out-of-oids-and-could-not-be-loaded.md)
 - [One voter's folder from an earlier cluster destroyed the catalog](catalog/folder-of-earlier-cluster-destroys-catalog.md)
-- [Fourteen users can take every lock](catalog/fourteen-users-take-every-lock.md) (**open**): Each may take half of what is left.
+- [Fourteen users can take every lock](catalog/fourteen-users-take-every-lock.md): Each may take half of what is left.
 - [A half-cut leader never stepped down](catalog/half-cut-leader-never-steps-down.md): the one voter that it reached took its requests for a sign of health, and backed no election.
 - [A half-sent commit outlived erasure](catalog/half-sent-commit-outlives-erasure.md)
 - [Large views stopped every voter for good](catalog/large-views-stop-cluster-for-good.md)
@@ -112,10 +113,13 @@ Generated: see [the journal](../README.md).
 - [Two CREATE TABLE IF NOT EXISTS ... AS gave an internal error](catalog/racing-create-if-not-exists-as-is-an-internal-error.md)
 - [Three nodes that died in turn could stop three voters](catalog/rack-of-two-voters-dying-in-turn-stops-reads.md)
 - [Renewed seeds founded a second cluster](catalog/renewed-seeds-found-a-second-cluster.md) (**replaced**)
+- [A replay that differed raised no alarm](catalog/replay-that-differs-raises-no-alarm.md): the bookmark's hash was compared only if the replay happened to end at its version.
 - [`restart` stopped a third node while two were frozen](catalog/restart-stops-a-third-node.md)
 - [A rolling upgrade did not refuse a new type](catalog/rolling-upgrade-does-not-refuse-a-new-type.md): revision 13 had grown in place after its release.
 - [A node of an earlier cluster that still ran stopped the new one](catalog/running-node-of-earlier-cluster-stops-the-new-one.md)
 - [A file that could not be read for a moment restarted its voter](catalog/scrubber-restarts-its-voter.md)
+- [A slow leader stalled writes for longer than a paused one](catalog/slow-leader-stalls-writes-longer-than-a-paused-one.md): only the slow leader could give up the lead; now three voters that are well elect past it.
+- [A slow parent slowed a healthy node's commits](catalog/slow-parent-slows-a-healthy-nodes-commits.md): questions went round a slow parent, but entries still came down through it.
 - [A snapshot overwrote the other side of a fork](catalog/snapshot-overwrites-the-other-side-of-a-fork.md)
 - [A subscriber missed rows after a restore](catalog/subscriber-misses-rows-after-a-restore.md)
 - [A successor that could not be elected vouched for its rack](catalog/successor-that-cannot-stand-vouches-for-its-rack.md)
@@ -131,6 +135,7 @@ Generated: see [the journal](../README.md).
 - [A voter of another override stopped the cluster](catalog/voter-of-another-override-stops-the-cluster.md)
 - [A voter that is restored with its memory passes no fence](catalog/voter-restored-with-its-memory.md) (**no fix**)
 - [Waiters for one lock stopped the cluster](catalog/waiters-for-one-lock-stop-the-cluster.md): each command about a lock went through all pairs of waiters, on every node.
+- [A write failed long after its node's link was back](catalog/write-fails-long-after-a-cut-has-healed.md) (**open**): seen once on 200 machines; not reproduced, and not in the catalog's own retries.
 - [Writes stall under faults on saturated cores](catalog/writes-stall-on-saturated-cores.md) (**open**)
 
 ## clients
@@ -219,8 +224,8 @@ Generated: see [the journal](../README.md).
 - [Finished relays filled the heap](coordination/finished-relays-fill-the-heap.md)
 - [A node's first query could freeze it](coordination/first-query-freezes-gateway.md)
 - [Four cut links stalled a recursion](coordination/four-cut-links-stall-a-recursion.md)
-- [A fresh view waits for partitions that it does not need](coordination/fresh-view-waits-for-partitions-it-does-not-need.md) (**open**): a gateway totals the whole view before the query starts.
-- [On 200 machines, closed seats leave a long line](coordination/full-seats-keep-queries-slow.md) (**open**)
+- [A fresh view waits for partitions that it does not need](coordination/fresh-view-waits-for-partitions-it-does-not-need.md): a gateway totalled the whole view before the query started.
+- [On 200 machines, closed seats leave a long line](coordination/full-seats-keep-queries-slow.md): controllers took a gateway's lag over its own query for the cluster's overload.
 - [A query queued for ever if every ruling came late](coordination/late-rulings-queue-a-query-for-ever.md)
 - [A long recursion got its 58000 long after the deadline](coordination/long-recursion-misses-its-deadline.md) (**open**)
 - [Two long queries kept all others of any size from starting](coordination/long-tasks-hold-every-grant.md)
@@ -231,7 +236,7 @@ Generated: see [the journal](../README.md).
 - [Readers gave up on a busy holder, and so kept it busy](coordination/readers-give-up-on-a-busy-holder.md)
 - [A round of a dozen rows ran a hundred shards](coordination/rounds-ran-empty-shards.md)
 - [A slow gateway slows its own clients](coordination/slow-gateway-slows-its-clients.md) (**open**)
-- [A slow node never catches up with commits](coordination/slow-node-never-catches-up-with-commits.md) (**open**): its clients wait for its own copy of the catalog, which falls ever further behind.
+- [A slow node never catches up with commits](coordination/slow-node-never-catches-up-with-commits.md) (**open**): lone writes now go to a helper, and the network thread comes first; what must stay on the node still waits.
 - [A slow voter was never asked for a seat](coordination/slow-voter-is-never-asked-for-a-seat.md)
 - [Starting over began the deadline again](coordination/starting-over-begins-the-deadline-again.md)
 - [Nothing bounded work that was redone without end](coordination/work-that-is-redone-without-end.md)
@@ -278,7 +283,7 @@ Generated: see [the journal](../README.md).
 - [A Parquet instant lost its offset in a text column](files/parquet-instant-loses-its-offset-in-a-text-column.md): it was printed as a local time.
 - [A replaced Parquet file kept giving its old rows](files/parquet-replaced-with-its-old-time-is-stale.md)
 - [Parquet turned a JSON null in an array into NULL](files/parquet-turns-json-null-in-an-array-into-null.md)
-- [A paused COPY left rows beside its successor's, on stores like MinIO](files/paused-copy-leaves-rows-on-minio.md): the successor now learns the uploads from a note outside the folder.
+- [A paused COPY left rows beside its successor's, on stores like MinIO](files/paused-copy-leaves-rows-on-minio.md) (**open**): the successor now learns the uploads from a note outside the folder, unless that has been deleted too.
 - [A paused COPY removed another's mark](files/paused-copy-removes-anothers-mark.md)
 - [A plain `metadata` folder refuses its neighbours](files/plain-metadata-folder-refuses-its-neighbours.md)
 - [The losers of a race for a folder got the wrong error](files/racing-copy-to-gives-58000.md)
@@ -307,6 +312,7 @@ Generated: see [the journal](../README.md).
 - [A backlog of short messages halted nodes](memory/kafka-backlog-halts-nodes.md): a commit was bounded by its messages' bytes, and not by its rows'.
 - [Late branches waited behind a missing partition](memory/late-branches-wait-behind-a-missing-partition.md) (**open**)
 - [Long series and chains got 53200](memory/long-series-gets-53200.md)
+- [A string of a megabyte was refused by an idle node](memory/long-string-is-charged-by-its-words.md): each word and sign inside a string was charged as a token.
 - [Groupings and sorts of long texts got 53200](memory/long-texts-get-53200.md)
 - [One array of millions of elements stopped three nodes](memory/many-elements-stop-three-nodes.md)
 - [Many stages halted a gateway](memory/many-stages-halt-a-gateway.md)
@@ -380,7 +386,7 @@ Generated: see [the journal](../README.md).
 - [Adding decimals dropped digits](sql/adding-decimals-drops-digits.md)
 - [An aggregate's name took no schema](sql/aggregates-name-takes-no-schema.md)
 - [ALTER TABLE did not drop first](sql/alter-table-does-not-drop-first.md): Actions ran as written, so a new check could be dropped by its own statement.
-- [`arg_max` of a large `jsonb` failed, and its ties go by text](sql/arg-max-of-a-large-jsonb-fails.md) (**open**): the key that settles ties was too long to make, so that fix is undone for documents.
+- [`arg_max` of a large `jsonb` failed, and its ties went by text](sql/arg-max-of-a-large-jsonb-fails.md): the key that settles a tie is now made only when there is one.
 - [Calls of arg_max take one row](sql/arg-max-takes-one-row.md)
 - [CASE ran its subquery once for each WHEN](sql/case-runs-its-subquery-for-each-when.md)
 - [A cast of a constant declared no scale](sql/cast-of-a-constant-declared-no-scale.md)
@@ -418,8 +424,8 @@ Generated: see [the journal](../README.md).
 - [`\w` dropped the vowels of Indic words](sql/letters-are-alphabetic.md)
 - [Two calls of string_agg did not line up](sql/lists-do-not-line-up.md)
 - [Long constraint names differed from PostgreSQL's](sql/long-constraint-names-differ-from-postgresql.md): We cut a name's end, where PostgreSQL cuts the longer of its two parts.
-- [A long series in a select list gets 53200](sql/long-series-in-a-select-list-gets-53200.md) (**open**): each row's series is made as one array.
-- [A mix of lengths loses its padding](sql/mixed-lengths-lose-their-padding.md) (**open**): a value holds no padding, so an expression has one length.
+- [A long series in a select list got 53200](sql/long-series-in-a-select-list-gets-53200.md): `unnest` now counts a series out, and needs no array of it.
+- [A mix of lengths lost its padding](sql/mixed-lengths-lose-their-padding.md): a `CHAR` of no length now holds its spaces, and has a key without them.
 - [A new column kept a default that was dropped](sql/new-column-keeps-a-default-that-was-dropped.md): a drop that had been put off ran before the set that was written ahead of it.
 - [A column's new type read its default and checks anew](sql/new-column-type-rereads-defaults-and-checks.md): They are kept as text, in which a quoted constant takes its type from the column.
 - [A table made through NULLIF or ROLLUP forgot a precision](sql/nullif-and-rollup-forget-a-precision.md): our own NULLs were taken for ones that the query had written.
@@ -461,7 +467,7 @@ Generated: see [the journal](../README.md).
 - [An upgrade changed views of 55de217c without listing them](sql/upgrade-changes-views-of-55de217c-without-listing-them.md)
 - [An upgrade changed what old defaults store](sql/upgrade-changes-what-old-defaults-store.md)
 - [The upgrade from 0171020f broke views that it did not list](sql/upgrade-from-0171020f-breaks-unlisted-views.md): two forms changed their meaning, and the dialect stayed.
-- [The upgrade from 0171020f silently changes some views](sql/upgrade-from-0171020f-silently-changes-a-view.md) (**open**): Nothing stored says which release made a view.
+- [The upgrade from 0171020f silently changed some views](sql/upgrade-from-0171020f-silently-changes-a-view.md): no view says which release made it, but the members' revisions say which one last read it.
 - [An upgrade gave an aggregate's name to a built-in](sql/upgrade-gives-an-aggregates-name-to-a-built-in.md)
 - [An upgrade hid a table behind the catalog](sql/upgrade-hides-a-table-behind-the-catalog.md)
 - [An upgrade lost views that join a subquery to a text](sql/upgrade-loses-views-that-join-a-subquery-to-a-text.md)
@@ -498,13 +504,14 @@ Generated: see [the journal](../README.md).
 - [An expiry failed as a backup finished](storage/expiry-fails-beside-a-backup.md)
 - [One expiry failed another](storage/expiry-fails-its-neighbours.md)
 - [One table's failed retention delayed the others'](storage/failed-retention-delays-other-tables.md)
+- [On full disks, a delete freed nothing](storage/full-disks-free-nothing.md): a purge needed more room than a full disk keeps.
 - [An idle delete outlasted the tiled file that had its rows](storage/idle-delete-outlasts-its-tiled-file.md)
 - [Expiry deleted the last sound backup](storage/keep-deletes-the-last-sound-backup.md)
 - [An idle large delete's copies outlasted an erasure](storage/large-deletes-copies-outlast-erasure.md)
 - [A new cluster deleted another's backups](storage/new-cluster-expires-anothers-backups.md)
 - [A node that was refilled while it ran could not start again](storage/node-refilled-while-running-cannot-restart.md)
 - [A node with a read that hung never started](storage/node-with-a-hung-disk-never-starts.md)
-- [A rewrite's note gives away a short default](storage/note-gives-away-a-short-default.md) (**open**): its checksum of an added column's default can be tested against guesses.
+- [A rewrite's note gave away a short default](storage/note-gives-away-a-short-default.md): its checksum of an added column's default could be tested against guesses.
 - [Notes of rewrites left with their nodes](storage/notes-of-rewrites-are-not-repaired.md)
 - [An old snapshot's files were not repaired](storage/old-snapshots-files-are-not-repaired.md)
 - [One cut link stopped all deletion](storage/one-cut-link-stops-deletion.md)
@@ -542,6 +549,7 @@ Generated: see [the journal](../README.md).
 - [Two drains at once could leave four nodes up](storage/two-drains-leave-four-nodes-up.md)
 - [Two nodes ran on one folder](storage/two-nodes-share-one-folder.md)
 - [Updates kept retention from deleting anything](storage/updates-keep-retention-from-deleting-anything.md)
+- [A wiped holder ended the drains of the last holders](storage/wiped-holder-ends-the-drains-of-the-last-holders.md): any node that stayed and was up counted as a witness, whatever had become of its disk.
 - [A woken session dropped a permanent index](storage/woken-session-drops-a-permanent-index.md)
 - [A write on two racks stayed in one](storage/write-on-two-racks-stays-in-one.md)
 
@@ -630,7 +638,7 @@ Generated: see [the journal](../README.md).
 - [A rolled-back key failed the rest of its block](writes/rolled-back-key-fails-the-rest-of-its-block.md): the block remembered its keys by ordinals that `ROLLBACK TO` had taken away.
 - [A rolled-back migration left a key unenforced](writes/rolled-back-migration-leaves-a-key-unenforced.md): hashes of keys were cached by ordinals, which a rollback gives back.
 - [A savepoint hid a failure from the load id](writes/savepoint-hides-a-failure-from-a-load-id.md) (**replaced**)
-- [A second key rejects a message by where its batch ends](writes/second-key-rejects-by-where-a-batch-ends.md) (**open**): only the last row for each primary key in a batch meets the other keys.
+- [A second key rejected a message by where its batch ended](writes/second-key-rejects-by-where-a-batch-ends.md): only the last row for each primary key in a batch met the other keys.
 - [Under REPEATABLE READ, setval added to the counter](writes/setval-is-ignored-under-repeatable-read.md): A counter that was unused in the snapshot was moved on by a distance.
 - [The shell left its load id behind](writes/shell-leaves-its-load-id-behind.md)
 - [A slow gateway forgot the load id in a read](writes/slow-gateway-forgets-the-load-id-in-a-read.md)
@@ -645,6 +653,7 @@ Generated: see [the journal](../README.md).
 - [An undropped table drew an identity value again](writes/undropped-table-draws-an-identity-value-again.md): A block's own counter was saved as an ALTER, which a dropped table cannot take.
 - [Upserts after a large delete deleted rows that nobody named](writes/upsert-after-a-large-delete-deletes-other-rows.md): positions in a file were read as positions in the block's own copy of it.
 - [An upsert in parts conflicted with compaction](writes/upsert-in-parts-conflicts-with-compaction.md): to learn a part's segments, it laid its block over the latest catalog.
+- [Commits that upsert waited behind long scans](writes/upserts-wait-behind-long-scans.md): such a commit had holders read back the files that it had just shipped, as upkeep. Its search for keys read one segment at a time, and three times over.
 - [Another user's load id swallowed a load](writes/user-without-role-swallows-a-load.md) (**replaced**)
 - [A deadlock of a write and an advisory lock never ended](writes/write-behind-a-lock-deadlocks-for-ever.md): lone writes and commits waited outside the catalog's graph, and relied on a lease that never lapsed.
 - [A write is called complete before it is saved (open)](writes/write-is-complete-before-its-sync.md) (**no fix**)

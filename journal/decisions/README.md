@@ -56,6 +56,7 @@ Generated: see [the journal](../README.md).
 - [A query outlives its gateway](coordination/a-query-outlives-its-gateway.md): a ticket, a second run, and fingerprints of the rows that were delivered.
 - [A queue without a keeper](coordination/a-queue-without-a-keeper.md) (**replaced**): fair seats for 400 clients, with no coordinator to wait for.
 - [A shuffle of any size](coordination/a-shuffle-of-any-size.md): buckets follow the data, and a reducer cuts its input again on its own disk.
+- [A slow gateway's writes](coordination/a-slow-gateways-writes.md): a helper runs a lone write whole again, and asks leave to commit; plain appends in a block need only the latest definitions.
 - [A slow node stands aside](coordination/a-slow-node-stands-aside.md): it says so, is spared, and passes its writes on; and the oldest query goes first.
 - [A storm of fetches](coordination/a-storm-of-fetches.md): readers that began again for pieces that they already had, and what still grows at the gateway.
 - [Broadcasts go by name](coordination/broadcasts-by-name.md): nodes keep the rows of recent broadcasts, and a gateway that keeps the very same rows sends only their name.
@@ -76,8 +77,10 @@ Generated: see [the journal](../README.md).
 - [Overload makes queries wait](coordination/overload-makes-queries-wait.md): admission that fails closed, and seats that a slow gateway cannot take.
 - [Recursion in rounds](coordination/recursion-in-rounds.md): a large found set is a series of shuffle outputs, which can be made again.
 - [Redo a holder's work, or push a second copy](coordination/redo-or-second-copy.md): judging a holder by what it delivers, and why its pieces are not pushed elsewhere.
+- [Relays hold small shuffles](coordination/relays-hold-small-shuffles.md): a node with few partial states sends them to its relay, which holds the cell's, so the shuffle needs no combiners.
 - [Second attempts are a budget](coordination/second-attempts-are-a-budget.md): when all nodes are busy, none is slow.
 - [Shuffles that survive a slow node, and joins that do not wait](coordination/shuffles-and-late-rows.md): workers hold and reducers fetch, and a join makes another pass rather than wait.
+- [Small tables stay on the nodes](coordination/small-tables-stay-on-the-nodes.md): among many nodes a whole small table is always broadcast, gathered once, and built into a join table once.
 - [Splits are made as they are dealt](coordination/splits-made-as-they-are-dealt.md): a scan of over 4,096 splits is a cursor over the catalog's pages, and its scheduler forgets what it has counted.
 - [Recursion: gather the edges, or go to them?](coordination/spread-recursion.md): over a large graph, the found rows go to the edges.
 - [Taking over, or duplicating](coordination/taking-over-or-duplicating.md): duplicating does most of the good; both are kept.
@@ -87,6 +90,7 @@ Generated: see [the journal](../README.md).
 - [Unsteady machines, and a day on 200](coordination/unsteady-machines.md): a restarted node that heard one peer at a time, fresh segments down a tree, and idle time that was no throughput.
 - [Voters only vote](coordination/voters-only-vote.md): from 32 nodes on, voters hold no data and take no work, by a posting that the leader logs.
 - [Where 200 machines wait](coordination/where-200-machines-wait.md): critical paths from a log of every message, and a whole working day with its answers checked.
+- [Where a short query waits among 200 machines](coordination/where-a-short-query-waits.md): a log of every message of the working day, with the scheduler's choices taking turns by the clock; larger splits and fewer questions paid, and replica groups and impatience did not.
 
 ## files
 - [A COPY records its files, and takes them back if it fails](files/a-copy-records-its-files.md): a fence that only Amazon's store obeyed, and S3's passing errors.
@@ -114,6 +118,7 @@ Generated: see [the journal](../README.md).
 - [What a busy machine showed](memory/what-a-busy-machine-showed.md): two races in judging a full heap, what each job of a wide union keeps, a product that filled the disk, and why large allocations wait for room.
 
 ## operators
+- [A one-core node's pauses](operators/a-one-core-nodes-pauses.md): a full collection for the compiler's sake, pages never touched, scattered kept states, and who goes first on the core.
 - [A slower freight mix](operators/a-slower-freight-mix.md): a regression of a fifth, two later causes that were removed, and many wrong guesses.
 - [A wide table, and whole tables](operators/a-wide-table-and-whole-tables.md): a new workload, its worst queries, result rows, and why half of DuckDB's time is still far.
 - [Arrays that stay in the cache](operators/arrays-that-stay-in-the-cache.md): scratch arrays, dividing as doubles, and a ranked bitmap for joins with a small side.
@@ -163,6 +168,7 @@ Generated: see [the journal](../README.md).
 - [Six rewrites for queries that nobody tuned](planner/six-more-rewrites.md): empty branches, outer joins, ranks as keys, grouping sets, `DISTINCT` in one pass, and where two of them lost.
 - [Subtotals by cost, and other work that was done for every row](planner/subtotals-by-cost.md): grouping beneath several joins, coarse grouping sets, and quotients compared in doubles first.
 - [Merging groups: up the tree, or through a shuffle](planner/tree-or-shuffle.md): how many groups the gateway should merge itself.
+- [What a gateway does before work leaves it](planner/what-a-gateway-does-before-work-leaves.md): planning was slow because it pruned three times, page by page; a keeper is now asked beside it; more rehearsal gained nothing.
 
 ## project
 - [A benchmark for a day on disk](project/a-benchmark-for-a-day-on-disk.md): wide rows, capped disks and a small system cache; the baseline, and the roofline for 60 TB.
@@ -289,5 +295,6 @@ Generated: see [the journal](../README.md).
 - [Queries beside arriving events](writes/queries-beside-arriving-events.md): joined splits, reading ahead that never stopped, and adding a column.
 - [The commit path](writes/the-commit-path.md): leases, shared entries, slow replicas, rows that need no query, and room for load ids.
 - [Transactions without locks](writes/transactions-without-locks.md): one catalog command, premises in place of locks, and Spark's 17,000 rows of 10,000.
+- [Upserts of one key share a commit](writes/upserts-of-one-key-share-a-commit.md): a group writes every member's rows to its files, and masks those that a later member replaces. Subscriptions read the files unmasked.
 - [Who waits for company](writes/who-waits-for-company.md): in one cell nobody does, and two entries may be under way; among several cells the stream still waits, to make fewer entries.
 - [Workers write](writes/workers-write.md): one upload for all writers, tiles, and two ways in which the first version went wrong.
