@@ -19,6 +19,11 @@ Before the second run:
 6. Which size of split is best, now that short queries pass long ones?
 7. Do the slow machines' own clients, and the others' commits, now keep their limits?
 
+Before the third:
+
+8. What do b35764360 and the final build give on the same machines, with every answer checked?
+9. Does every write and read hold under cuts, pauses and a loss of all power, with the changed scheduler and catalog?
+
 ## The first run
 It took 67 core-hours: 2751fc384 with a log of messages, on 200 machines of one core with 1.1 billion rows. The hosts were quiet, and withheld 1% of the time, against 5% in earlier runs. The answers were not checked, since the days were repeated on one table.
 Eight settings took turns every 8 s. So each has two or three spells of about 350 queries, and **a spell's median moves by a quarter with the queries that it happens to hold.**
@@ -83,3 +88,32 @@ Over nine variations of `FullForAMomentTest` and of `CoordinationCostTest`'s cro
 | and busy nodes get the splits at once | 40 to 129, mean 76 | 134 to 168 |
 
 So that test's limit of 60 ms holds for its own seed, and for two variations in three.
+
+## The second run
+It took 66 core-hours, with those changes and most of the others of that day. These hosts withheld 3% of the time, so **the two runs cannot be compared.** One machine was very slow by itself throughout: it took 37 s over its first query, and 13 of its clients' were cut off.
+No request failed. The answers were not checked.
+
+| a node's messages a second, settled | first run | second |
+|---|--:|--:|
+| fetches | 45 | 13 |
+| pings | 10 | 2 |
+| recalls | 1.4 | 0.3 |
+| assignments | 58 | 47 |
+
+Four sizes of split took turns every second, which gives them the same background:
+
+| splits for a core | all queries, ms: median; 90%; 99% | the relay's decision, ms | a large query's processor time, ms |
+|---|--:|--:|--:|
+| 512, as it was | 91; 252; 845 | 3.7 | 431 |
+| 32 | 105; 290; 784 | 3.7 | 483 |
+| 16 | 90; 267; 660 | 3.0 | 341 |
+| **8** | 88; 233; 531 | 2.5 | 336 |
+
+The first two are the same cut for most of these queries, so their difference is the noise. Larger splits save about a fifth of the processor time, and their gain in the median is within the noise.
+
+**The spells had a new cause.** Four of 1,200 sampled queries sent 84 to 164 MB to their gateways, took up to 3.5 s, and held up every relay that merged for them. All grouped by two skewed keys, whose pairs [a sample had taken for few](../../bugs/planner/two-skewed-keys-pass-for-few-pairs.md).
+Such queries had shuffled as much before. Now that more groupings go up the tree, it all met on one machine.
+
+With two slow machines, one of them the leader, other nodes' commits took up to 1.7 s in the first two seconds that were timed, and at most 0.45 s afterwards. The slow machines' own took 0.6 s as a rule, and 3.6 at worst.
+
+**Tried and taken back:** calling it a crowd only when cores are wanted for 60% of the time, and not 35. A quarter of the day's queries still had the crowd's tempo. But the simulated crowd was slower to settle, at 141,000 answers an hour in `CoordinationCostTest`, whose limit is 144,000, and no run had shown a gain.
