@@ -2,7 +2,7 @@
 
 Status: open
 
-In short: lone writes now go to a helper, and the network thread comes first; what must stay on the node still waits.
+In short: lone writes now go to a helper; the network thread still starves, and what must stay on the node still waits.
 
 2027-01-10. An independent model review of stalls stopped one follower for 95 ms of every 100, while the others took 50 small commits a second. A `COPY` through that node took 29.6 s, and a lookup 5.5 s.
 
@@ -14,7 +14,7 @@ In short: lone writes now go to a helper, and the network thread comes first; wh
 **Fix.**
 - A helper describes a statement, or runs a lone write, in a session of its own. [Why so](../../decisions/coordination/a-slow-gateways-writes.md).
 - Logins, checks of rights and plain appends in a block catch up only to the last definition (`Catalog.readDefinitions`).
-- The network thread of a slow node runs in real time. Voters send a slow reader no entries, and ask a slow voter only after 250 ms.
+- Voters send a slow reader no entries, and ask a slow voter only after 250 ms.
 
 One run each, of 15 to 20 s, on five cores of a busy machine. All rows have writes passed on.
 
@@ -28,7 +28,7 @@ One run each, of 15 to 20 s, on five cores of a busy machine. All rows have writ
 
 **Wrong guess:** that priorities decide who gets a short turn. Being continued wakes all 130 threads, and the fair scheduler lets them run before one that has just had more than its share. So the yield and the appliers' lower priority showed no gain by themselves. They stay, for the sessions' sake. Idle disk threads, a quarter of all, now end after two seconds and not sixty.
 
-**Cost.** The service needs `LimitRTPRIO=1`. A real-time thread that spins on a queue whose writer it has displaced would hold one core until Linux steps in, for up to a second. That was not seen.
+**Real time was taken out again,** since it [froze a node](real-time-thread-freezes-a-slow-node.md). That gives up the last row of the table.
 
 **Still open.** A block's `UPDATE` or upsert, a write with `RETURNING`, a definition and a large `COPY` wait for the copy. So may a write that began before the verdict. In one run of the case that got `58000`, since the network thread now ran, and so its read's patience did too. A slow node whose voters are well now waits. The case's worst times were 4.5 and 4.3 s, against a limit of 2 s over the healthy time. A young collection takes 1.5 s there.
 

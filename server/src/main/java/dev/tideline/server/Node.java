@@ -276,7 +276,7 @@ public final class Node {
                 storage,
                 storage.segmentSink(),
                 budget);
-        transport.execute(ShortTurns::forTheNetworkThread);
+        transport.execute(ShortTurns::forThisThread);
         transport.listen(DATAFLOW, (from, message) -> {
             activity.received(message);
             engine.receive(from, message);

@@ -60,12 +60,6 @@ public final class ShortTurns {
 
     private static final Map<String, Long> GET_THREAD_ID = Map.of("amd64", 186L, "aarch64", 178L);
 
-    private static final int PRIORITY_OFFSET = 20;
-    private static final int ROUND_ROBIN_POLICY = 2;
-
-    /** In the place of a nice value: the lowest real-time priority. */
-    private static final int REAL_TIME = Integer.MIN_VALUE;
-
     /** @param id the system's */
     private record Asker(long id, int healthyNice, int favouredNice) {}
 
@@ -98,15 +92,6 @@ public final class ShortTurns {
 
     public static void forThisThread() {
         forThisThread(FAVOURED_NICE);
-    }
-
-    /**
-     * While favoured, it comes before every ordinary thread, where the system allows that, as under the service's LimitRTPRIO.
-     * No nice value does as much: a process that is continued wakes all its threads at once, and they use up its turn. See
-     * journal/bugs/coordination/slow-node-never-catches-up-with-commits.md.
-     */
-    public static void forTheNetworkThread() {
-        forThisThread(REAL_TIME);
     }
 
     private static synchronized void forThisThread(int favouredNice) {
@@ -184,25 +169,12 @@ public final class ShortTurns {
         ATTRIBUTES.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
         // SCHED_FLAG_RESET_ON_FORK: threads that this one starts keep the usual turns.
         ATTRIBUTES.set(JAVA_LONG, FLAGS_OFFSET, 1);
-        if (nice == REAL_TIME && makeRealTime(thread)) {
-            return;
-        }
         ATTRIBUTES.set(JAVA_LONG, RUNTIME_OFFSET, turnNanos);
         ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, Math.clamp(nice, FAVOURED_NICE, usualNice));
         if (call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0) != 0 && nice < usualNice) {
             ATTRIBUTES.set(JAVA_INT, NICE_OFFSET, usualNice);
             call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0);
         }
-    }
-
-    private static boolean makeRealTime(long thread) {
-        int policy = ATTRIBUTES.get(JAVA_INT, POLICY_OFFSET);
-        ATTRIBUTES.set(JAVA_INT, POLICY_OFFSET, ROUND_ROBIN_POLICY);
-        ATTRIBUTES.set(JAVA_INT, PRIORITY_OFFSET, 1);
-        boolean isMade = call(SET_ATTRIBUTES, thread, ATTRIBUTES, 0) == 0;
-        ATTRIBUTES.set(JAVA_INT, POLICY_OFFSET, policy);
-        ATTRIBUTES.set(JAVA_INT, PRIORITY_OFFSET, 0);
-        return isMade;
     }
 
     /**
