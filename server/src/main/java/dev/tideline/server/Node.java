@@ -245,7 +245,11 @@ public final class Node {
             Thread.startVirtualThread(audit::keepOnDisk);
             long deadlineNanos = System.nanoTime() + STOP_PATIENCE.toNanos();
             int unfinished = listener.turnstile().close(STOP_PATIENCE) + handover.awaitGuests(deadlineNanos);
-            Thread.startVirtualThread(audit::keepOnDisk).join(DISK_PATIENCE);
+            Thread.startVirtualThread(() -> {
+                        audit.keepOnDisk();
+                        catalog.saveBookmark();
+                    })
+                    .join(DISK_PATIENCE);
             Thread.ofVirtual().start(audit::writeLast).join(AUDIT_PATIENCE);
             catalog.handOverLead();
             LOG.info("Node {} stops, with {} statements unfinished", catalog.self(), unfinished);

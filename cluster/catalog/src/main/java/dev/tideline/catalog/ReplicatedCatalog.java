@@ -288,6 +288,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         heapBytes = bytes;
     }
 
+    /** Before a planned stop, so that the next start's replay is checked up to here. Blocks. */
+    public void saveBookmark() {
+        bookmarkFile.follow(copy);
+    }
+
     /** Before a planned stop: spares the cluster an election, if this node leads. Blocks. */
     public void handOverLead() throws IOException {
         succession.handOverLead();

@@ -27,6 +27,11 @@ final class CommandGate {
         return Math.min(POLL_MILLIS * (1 + crowd / WAITERS_OF_A_POLL), LONGEST_POLL_MILLIS);
     }
 
+    /** Likewise, but a short timeout must not come much later than it was asked for. */
+    static long pollMillis(int crowd, long waitedMillis) {
+        return Math.clamp(waitedMillis / 2, POLL_MILLIS, pollMillis(crowd));
+    }
+
     /** Once the catalog has left one unanswered, all that wait go, so that they need not learn of that in turn. */
     Outcome pass(Supplier<Outcome> command) {
         boolean hasRoom = awaitRoom();

@@ -109,12 +109,14 @@ public final class NodeLocks {
         if (!isListening.getAndSet(true)) {
             catalog.onChange(this::wake);
         }
+        long startNanos = System.nanoTime();
         sleepers.put(Thread.currentThread(), isOver);
         try {
             while (!isOver.getAsBoolean()) {
                 meanwhile.run();
                 catalog.followClosely();
-                LockSupport.parkNanos(Duration.ofMillis(CommandGate.pollMillis(sleepers.size()))
+                long waitedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+                LockSupport.parkNanos(Duration.ofMillis(CommandGate.pollMillis(sleepers.size(), waitedMillis))
                         .toNanos());
             }
         } finally {

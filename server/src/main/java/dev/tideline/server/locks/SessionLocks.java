@@ -345,6 +345,10 @@ public final class SessionLocks {
                 }
                 outcome.orThrow();
             }
+            if (outcome instanceof Outcome.NotSaved) {
+                // There is nothing to release, which would take as long again.
+                throw unreachable();
+            }
             all.add(
                     id,
                     () -> name.kind() != CatalogLock.Kind.TABLE
@@ -353,8 +357,7 @@ public final class SessionLocks {
             boolean isHeld = false;
             try {
                 if (!(outcome instanceof Outcome.Saved)) {
-                    throw new SqlException(
-                            SqlState.UNREACHABLE, "The catalog could not be reached for a lock. Nothing was saved.");
+                    throw unreachable();
                 }
                 if (!isUnasked) {
                     all.catalog.read();
@@ -368,6 +371,10 @@ public final class SessionLocks {
                 return Optional.of(id);
             }
         }
+    }
+
+    private static SqlException unreachable() {
+        return new SqlException(SqlState.UNREACHABLE, "The catalog could not be reached for a lock. Nothing was saved.");
     }
 
     private void checkPatience(long sinceNanos) {

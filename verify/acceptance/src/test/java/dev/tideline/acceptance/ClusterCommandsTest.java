@@ -3,6 +3,7 @@ package dev.tideline.acceptance;
 import static dev.tideline.acceptance.Finished.tideline;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.catalog.raft.BookmarkFile;
 import dev.tideline.cli.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -120,6 +121,21 @@ class ClusterCommandsTest {
             cluster.execute(0, "ALTER NODE 5 RESUME");
             succeeds(tideline("up", "--dir", folder));
             assertThat(cluster.local().process(5)).isPresent();
+        }
+    }
+
+    /** So a later build's replay is checked up to the last statement. */
+    @Test
+    void aNodeThatIsStoppedSavesItsBookmark() throws SQLException {
+        try (TestCluster cluster = TestCluster.start(1, "512m");
+                var bookmark = new BookmarkFile(cluster.local().dataDirectory(0).resolve("catalog"))) {
+            long before = bookmark.load().tip().version();
+            int definitions = 20;
+            for (int table = 0; table < definitions; table++) {
+                cluster.execute(0, "CREATE TABLE t" + table + " (x INTEGER)");
+            }
+            cluster.local().stop(0);
+            assertThat(bookmark.load().tip().version()).isGreaterThanOrEqualTo(before + definitions);
         }
     }
 

@@ -39,6 +39,8 @@ public final class LastLoss {
     private final Map<Disk, Noted> notes = new ConcurrentHashMap<>();
     private final AtomicLong unnotedLosses = new AtomicLong();
 
+    private volatile long startedAt;
+
     /** Guarded by this. */
     private long searchAtBeat;
 
@@ -46,6 +48,17 @@ public final class LastLoss {
         this.catalog = catalog;
         this.peers = peers;
         this.store = store;
+        this.startedAt = catalog.local().version();
+    }
+
+    /** Call once the node has caught up, and before others see it as up. */
+    void noteStart() {
+        startedAt = catalog.local().version();
+    }
+
+    /** If the node started on an old disk, it may lack files that were retired by this version, and never notice. */
+    long startedAt() {
+        return startedAt;
     }
 
     /** No file that was retired after this version has lost a copy here without getting another. It never waits. */

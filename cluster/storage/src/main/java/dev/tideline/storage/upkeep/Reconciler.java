@@ -70,10 +70,11 @@ public final class Reconciler {
         lastLoss.tend();
     }
 
-    /** Only the part that reads no segment. */
+    /** Only the part that reads no segment, for the node's start. */
     public synchronized void strikeOffMissing() {
         checkedChanges = -1;
         holdings.follow(catalog.local().snapshot());
+        lastLoss.noteStart();
         strikeOff(lacking(holdings.all()), 1);
         lastLoss.tend();
     }

@@ -37,7 +37,7 @@ final class RetiredCalls {
 
     record SendCopies(List<Name> names) implements Request {}
 
-    /** If so the answer is {@link RetiredFiles#knownSince}, and else it is empty. */
+    /** If so the answer is {@link RetiredFiles#knownSince} and {@link RetiredFiles#startedAt}, and else it is empty. */
     record CanDoWithout(int leaver, long version) implements Request {}
 
     record Held(List<Name> names, long horizon, long oldestAllowed) {}
@@ -112,7 +112,8 @@ final class RetiredCalls {
 
     /**
      * Whether every node that is up says so, and every file of the kept past has a holder among them that can speak for it. One that
-     * is down cannot, nor can one that has lost files, or is leaving and may be wiped. Blocks.
+     * is down cannot, nor can one that has lost files, or is leaving and may be wiped. Any one that has restarted may have
+     * done so on an old disk. Blocks.
      */
     boolean canAllDoWithout(int leaver, long version) {
         CatalogState state = catalog.local();
@@ -138,7 +139,11 @@ final class RetiredCalls {
                     case DRAINED -> false;
                 })
                 .count();
-        return unheard < catalog.copies()
+        boolean oneMayBeOld = replies.entrySet().stream()
+                .filter(reply -> state.members().get(reply.getKey()).isActive())
+                .map(reply -> ByteBuffer.wrap(reply.getValue().join()))
+                .anyMatch(versions -> versions.getLong() <= horizon && versions.getLong() > horizon);
+        return unheard + (oneMayBeOld ? 1 : 0) < catalog.copies()
                 || horizon >= version
                 || KeptPast.window(state).isZero();
     }
@@ -161,8 +166,9 @@ final class RetiredCalls {
             case CanDoWithout(int leaver, long version) -> {
                 long horizon = pins.horizonOfThoseHeard();
                 yield files.canDoWithout(leaver, version, horizon)
-                        ? ByteBuffer.allocate(Long.BYTES)
+                        ? ByteBuffer.allocate(2 * Long.BYTES)
                                 .putLong(files.knownSince(horizon))
+                                .putLong(files.startedAt())
                                 .array()
                         : new byte[0];
             }

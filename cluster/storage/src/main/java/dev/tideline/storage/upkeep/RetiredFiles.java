@@ -92,6 +92,10 @@ public final class RetiredFiles {
                 : LastLoss.OPEN;
     }
 
+    long startedAt() {
+        return lastLoss.startedAt();
+    }
+
     void forgetDeleted() {
         entries.keySet().removeIf(name -> !store.hasFile(name.segment(), name.checksum()));
     }
