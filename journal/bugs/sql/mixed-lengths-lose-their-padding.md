@@ -17,7 +17,8 @@ Comparing fifty statements with PostgreSQL 15 found these twins:
 | `CASE` | its first branch chose between `CHAR` and `TEXT` | its `ELSE` does |
 | arrays of two lengths, joined or in a `coalesce`; `array_append` of a constant | padded to the longer | each keeps its own |
 | a function's `char[]` argument | lost its padding | keeps it |
-| `nullif` of a `CHAR(n)` and a `TEXT` | padded | a `TEXT`. PostgreSQL pads beside a `VARCHAR`, which no expression here can tell from a `TEXT`. |
+
+**Undone.** PostgreSQL's `nullif` of a `CHAR(n)` is padded beside a `VARCHAR` and not beside a `TEXT`, which no expression here can tell apart. Making it a `TEXT` broke the first, which had been right, and is what JDBC sends. So it pads beside both again. `ConstantsTest.nullifTellsATextFromAVarchar` is the expected failure.
 
 **Test.** The second half of `padded-text.sql`, and `ConstantsTest.aPaddedTextKeepsItsPaddingBesideAText`.
 

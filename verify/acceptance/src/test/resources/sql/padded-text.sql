@@ -62,7 +62,7 @@ SELECT id, (SELECT count(*) FROM (SELECT c FROM pads WHERE id <= p.id EXCEPT SEL
 SELECT id, (SELECT count(*) FROM (SELECT id FROM pads WHERE c = p.m UNION SELECT id FROM pads WHERE d = p.m) either) FROM (SELECT id, coalesce(c, t) AS m FROM pads) p
 SELECT id, (SELECT concat(p.m, count(*)) FROM pads WHERE c >= p.m) FROM (SELECT id, CASE WHEN id = 1 THEN d ELSE c END AS m FROM pads) p
 SELECT id, greatest(c, d), least(c, d), greatest(d, c, t), least(c, 'b '), greatest(t, c) FROM pads
-SELECT id, nullif(c, rtrim(t)), nullif(rtrim(t), c), nullif(c, d), nullif(c, 'b'), nullif('a ', c), nullif('b ', c) FROM pads
+SELECT id, nullif(c, v), nullif(rtrim(t), c), nullif(c, d), nullif(c, 'b'), nullif('a ', c), nullif('b ', c) FROM pads
 SELECT m::text, count(*) FROM (SELECT CASE WHEN id = 1 THEN d ELSE c END AS m FROM pads) mixed GROUP BY m
 SELECT min(coalesce(c, t)), max(coalesce(c, t)), count(DISTINCT CASE WHEN id = 1 THEN d ELSE c END), string_agg(coalesce(c, t), '|' ORDER BY id), array_agg(coalesce(c, t) ORDER BY id), json_agg(coalesce(c, t) ORDER BY id) FROM pads
 SELECT id, rank() OVER (ORDER BY m), count(*) OVER (PARTITION BY m), lag(m) OVER (ORDER BY id), lag(c, 1, 'x ') OVER (ORDER BY id), lag(c, 1, d) OVER (ORDER BY id), lag(c, 1, t) OVER (ORDER BY id) FROM (SELECT id, c, d, t, CASE WHEN id = 1 THEN d ELSE c END AS m FROM pads) mixed

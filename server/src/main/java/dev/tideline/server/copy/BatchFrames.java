@@ -117,10 +117,10 @@ public final class BatchFrames {
 
     /** A loader sends labels and CHAR(n) as texts, which the write then checks and trims. */
     private static Type asSent(Type type) {
-        if (type.element().kind() == Type.Kind.ENUM) {
+        if (type.element().kind() == Type.Kind.ENUM || type.element().kind() == Type.Kind.BPCHAR) {
             return type.isArray() ? Type.TEXT_ARRAY : Type.TEXT;
         }
-        return type.kind() == Type.Kind.BPCHAR ? Type.TEXT : type;
+        return type;
     }
 
     static SqlException malformed(String why) {

@@ -114,6 +114,10 @@ final class CatalogTypes {
         if (column.fractionDigits() < Column.ALL_FRACTION_DIGITS) {
             return column.fractionDigits();
         }
+        // A query can make an array of CHAR(n), but only one of BPCHAR can be declared. That shows the same values.
+        if (column.type().isArray() && column.type().element().kind() == Type.Kind.BPCHAR) {
+            return -1;
+        }
         return column.longest() > 0 ? column.longest() + 4 : column.type().modifier();
     }
 

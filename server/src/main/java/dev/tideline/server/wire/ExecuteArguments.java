@@ -20,8 +20,8 @@ import java.util.List;
 final class ExecuteArguments {
     private ExecuteArguments() {}
 
-    static List<Planner.Parameter> of(
-            Statement.Execute execute, List<WireType> types, Request request, Session session) {
+    static List<Planner.Parameter> of(Statement.Execute execute, Prepared prepared, Request request, Session session) {
+        List<WireType> types = prepared.parameterTypes(session);
         if (execute.arguments().size() != types.size()) {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR,
@@ -47,7 +47,9 @@ final class ExecuteArguments {
             row.deliver(Long.MAX_VALUE, batch -> {
                 for (int column = 0; column < types.size() && batch.size() > 0; column++) {
                     parameters.add(new Planner.Parameter(
-                            row.columns().get(column).type(),
+                            prepared.staysOpen(column, session)
+                                    ? null
+                                    : row.columns().get(column).type(),
                             batch.column(column).get(0)));
                 }
             });

@@ -132,7 +132,15 @@ final class Prepared {
         if (!binary || declared(parameter) != WireType.UNKNOWN) {
             return declared(parameter);
         }
-        return parameter < parameterTypes(session).size() ? inferredTypes.get(parameter) : WireType.UNKNOWN;
+        return parameter < parameterTypes(session).size() && !staysOpen(parameter, session)
+                ? inferredTypes.get(parameter)
+                : WireType.UNKNOWN;
+    }
+
+    /** One that was inferred to be a CHAR is bound with no type, as it was described. As a TEXT it might change the result's. */
+    boolean staysOpen(int parameter, Session session) {
+        return declared(parameter) == WireType.UNKNOWN
+                && parameterTypes(session).get(parameter) == WireType.BPCHAR;
     }
 
     /** Whether {@link #typeOf} would have to describe it first. */

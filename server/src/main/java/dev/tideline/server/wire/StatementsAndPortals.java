@@ -150,10 +150,7 @@ final class StatementsAndPortals {
         current = Excerpt.NONE;
         beforeParsing(named.source().text());
         return new Portal(
-                named,
-                ExecuteArguments.of(execute, named.parameterTypes(session), portal.request(), session),
-                formats,
-                session.scope());
+                named, ExecuteArguments.of(execute, named, portal.request(), session), formats, session.scope());
     }
 
     /** PREPARE, which shares its names with the protocol's statements. */

@@ -33,6 +33,7 @@ CREATE FUNCTION format_type(type oid, modifier int4) RETURN CASE
         || split_part('Geometry Point LineString Polygon MultiPoint MultiLineString MultiPolygon', ' ', modifier / 4 % 64 + 1) || coalesce(',' || nullif(modifier / 256, 0), '') || ')'
     WHEN type = 3802 AND modifier >= 0 THEN coalesce(fact('struct', modifier), 'jsonb')
     WHEN type = 1042 AND modifier IS NOT NULL THEN 'bpchar'
+    WHEN type = 1014 AND modifier IS NOT NULL THEN 'bpchar[]'
     WHEN type = 0 THEN '-'
     WHEN type IS NOT NULL THEN coalesce(fact('regtype name', type), '???') END;
 

@@ -2,11 +2,13 @@ package dev.tideline.columns.table;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import java.util.ArrayList;
@@ -24,6 +26,8 @@ public final class TextLimits {
             Column column = table.columns().get(index);
             if (dropsSpaces(table, index) && vectors.get(index) instanceof TextVector padded) {
                 vectors.set(index, cut(padded, column, index));
+            } else if (isArrayOfOneLength(column.type()) && vectors.get(index) instanceof TextVector arrays) {
+                vectors.set(index, withoutSpaces(arrays));
             } else if (column.longest() > 0
                     && vectors.get(index) instanceof TextVector text
                     && mayExceed(text, column.longest())) {
@@ -39,6 +43,33 @@ public final class TextLimits {
         return PaddedTextType.holdsSpaces(type)
                 ? table.keys().stream().anyMatch(key -> key.columns().contains(column))
                 : type.kind() == Type.Kind.BPCHAR;
+    }
+
+    private static boolean isArrayOfOneLength(Type type) {
+        return type.isArray()
+                && type.element().kind() == Type.Kind.BPCHAR
+                && !PaddedTextType.holdsSpaces(type.element());
+    }
+
+    private static Vector withoutSpaces(TextVector arrays) {
+        VectorBuilder kept = new VectorBuilder(Type.TEXT);
+        for (int row = 0; row < arrays.size(); row++) {
+            kept.add(arrays.isNull(row) ? null : withoutSpaces(Utf8Span.of(arrays, row)));
+        }
+        return kept.build();
+    }
+
+    private static Utf8Span withoutSpaces(Utf8Span array) {
+        VectorBuilder read = new VectorBuilder(Type.TEXT);
+        for (int at = array.from(); at < array.to(); ) {
+            at = PackedArray.read(array.bytes(), at, Type.Layout.TEXT, read);
+        }
+        Vector elements = read.build();
+        VectorBuilder trimmed = new VectorBuilder(Type.TEXT);
+        for (int at = 0; at < elements.size(); at++) {
+            trimmed.add(elements.get(at) instanceof String text ? PaddedTextType.unpadded(text) : null);
+        }
+        return PackedArray.of(trimmed.build(), 0, elements.size());
     }
 
     /** No text has more characters than bytes. */

@@ -59,9 +59,37 @@ final class BoundNames {
                     .findFirst();
         }
 
+        @SuppressWarnings("ReferenceEquality") // Columns of two tables may be equal.
+        private boolean meansTheSameIn(Scope other) {
+            Use there = new Use(node, other, isOutput);
+            return field().map(own -> own == there.field().orElse(null))
+                    .or(() -> fieldsOfTable()
+                            .map(own -> own == there.fieldsOfTable().orElse(null)))
+                    .orElse(false);
+        }
+
         /** From its own outwards. */
         Stream<Scope> scopes() {
             return Stream.iterate(scope, Objects::nonNull, Scope::outer);
+        }
+    }
+
+    /**
+     * A join with an alias.
+     *
+     * @param names what it offers before its alias hides that
+     * @param outer the scope around its query
+     * @param lateral that, with the items to its left
+     */
+    record NamedJoin(Names names, Scope outer, Scope lateral) {
+        /** Whether a name inside it means something in an item to its left. */
+        boolean readsNeighbour(Use use) {
+            return use.meansTheSameIn(lateral) && !use.meansTheSameIn(outer);
+        }
+
+        /** Whether such an item would take a name inside it from an enclosing query, if it could be seen there. */
+        boolean neighbourWouldTake(Use use) {
+            return use.meansTheSameIn(outer) && !use.meansTheSameIn(lateral);
         }
     }
 
@@ -75,7 +103,7 @@ final class BoundNames {
     private final Map<Place, Use> uses = new HashMap<>();
     private final IdentityHashMap<List<Field>, TableName> tables = new IdentityHashMap<>();
     private final IdentityHashMap<TypedExpression, TableName> origins = new IdentityHashMap<>();
-    private final Map<Place, Names> joins = new HashMap<>();
+    private final Map<Place, NamedJoin> joins = new HashMap<>();
     private final List<SyntaxNode> failures = new ArrayList<>();
 
     void noteTable(TableName place, List<Field> fields) {
@@ -83,12 +111,11 @@ final class BoundNames {
         fields.forEach(field -> origins.put(field.term(), place));
     }
 
-    void noteJoin(Aliased place, Names inside) {
-        joins.put(Place.of(place), inside);
+    void noteJoin(Aliased place, NamedJoin join) {
+        joins.put(Place.of(place), join);
     }
 
-    /** What a join offers before its alias hides that. */
-    Optional<Names> namesIn(Aliased join) {
+    Optional<NamedJoin> joinAt(Aliased join) {
         return Optional.ofNullable(joins.get(Place.of(join)));
     }
 

@@ -148,7 +148,10 @@ final class FromBinder {
     private Source aliased(Aliased node, Scope lateral) {
         Source source = item(node.item(), lateral);
         if (node.item() instanceof Join) {
-            outer.binding().spelling().ifPresent(text -> text.names().noteJoin(node, source.names()));
+            outer.binding()
+                    .spelling()
+                    .ifPresent(text ->
+                            text.names().noteJoin(node, new BoundNames.NamedJoin(source.names(), outer, lateral)));
         }
         Result result = new Result(source.relation(), source.names().columns());
         if (!node.columns().isEmpty()

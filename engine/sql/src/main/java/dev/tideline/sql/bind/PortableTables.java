@@ -1,6 +1,7 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.plan.function.QuotingFunctions;
+import dev.tideline.sql.bind.BoundNames.NamedJoin;
 import dev.tideline.sql.bind.BoundNames.Use;
 import dev.tideline.sql.syntax.Lexer;
 import dev.tideline.sql.syntax.Token;
@@ -23,6 +24,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Spells the relations of a stored text as they are today. An alias gives each the names that the text knows, and gives later
@@ -133,9 +135,15 @@ final class PortableTables {
         if (inside.isEmpty()) {
             return;
         }
-        Optional<String> outputs = bound.namesIn(join)
+        Optional<NamedJoin> found = bound.joinAt(join);
+        Optional<String> outputs = found.map(NamedJoin::names)
                 .flatMap(names -> writtenOut(names.columns(), field -> tableWith(field, names), isInside));
-        if (outputs.isEmpty()) {
+        // LATERAL shows the neighbours to all of the join, and not only to its own lateral items.
+        boolean mayBeLateral = found.filter(named -> usesIn(join).anyMatch(named::neighbourWouldTake))
+                .isEmpty();
+        boolean mustBeLateral = found.filter(named -> usesIn(join).anyMatch(named::readsNeighbour))
+                .isPresent();
+        if (outputs.isEmpty() || (mustBeLateral && !mayBeLateral)) {
             inside.forEach(mention -> inSubqueries.add(mention.start()));
             return;
         }
@@ -152,8 +160,14 @@ final class PortableTables {
         text.enclose(
                 tokens.get(open).offset(),
                 tokens.get(close).end(),
-                (hasLateralItem(join.item()) ? "LATERAL " : "") + "(SELECT " + outputs.get() + " FROM ",
+                (mayBeLateral && hasLateralItem(join.item()) ? "LATERAL " : "") + "(SELECT " + outputs.get() + " FROM ",
                 ")");
+    }
+
+    private Stream<Use> usesIn(Aliased join) {
+        return uses.stream()
+                .filter(use -> use.node().span().start() >= join.item().span().start()
+                        && use.node().span().end() <= join.item().span().end());
     }
 
     private static boolean hasLateralItem(FromNode item) {

@@ -135,9 +135,10 @@ public final class Coercions {
                 .toList();
     }
 
+    /** A parameter's value has no say, since a prepared statement keeps its types. */
     private static boolean hasLengthOf(Type padded, TypedExpression term) {
-        return term instanceof TypedExpression.Untyped(String text, var _, boolean _)
-                ? (text == null || text.codePointCount(0, text.length()) == padded.precision())
+        return term instanceof TypedExpression.Untyped(String text, var _, boolean isParameter)
+                ? (!isParameter && (text == null || text.codePointCount(0, text.length()) == padded.precision()))
                 : term.value().type().equals(padded);
     }
 

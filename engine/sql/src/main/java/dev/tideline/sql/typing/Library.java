@@ -246,8 +246,6 @@ public final class Library {
                     : Coercions.cast(result, Type.DOUBLE);
         } else if (other.isDecimal() && result.type().isInteger()) {
             result = Coercions.unify(List.of(value, other), "NULLIF").getFirst();
-        } else if (other.is(Type.Kind.TEXT) && value.is(Type.Kind.BPCHAR)) {
-            result = Coercions.cast(result, Type.TEXT);
         }
         Expression same = Conditions.compare(Function.EQUAL, value, other);
         // PostgreSQL compares a VARCHAR(n) as a TEXT, and gives it back as one.

@@ -8,13 +8,17 @@ import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import java.io.StringReader;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Types;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,6 +132,85 @@ class ConstantsTest {
     void aPaddedTextKeepsItsPaddingBesideAText() throws SQLException {
         assertThat(CLUSTER.query(0, "SELECT concat(coalesce('a'::char(4), 'none'::text), '.')"))
                 .containsExactly("a   .");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "coalesce(c, $1)",
+                "CASE WHEN c > '' THEN c ELSE $1 END",
+                "least(c, $1)",
+                "(ARRAY[$1, c])[2]",
+                "$1 WHERE false UNION ALL SELECT c",
+                "coalesce(c, $1, $1)"
+            })
+    void aPreparedMixHasOneTypeWhateverItsParameter(String value) throws SQLException {
+        try (Connection connection = CLUSTER.connect(0);
+                Statement statement = connection.createStatement()) {
+            statement.execute("PREPARE mix AS SELECT " + value + " FROM (SELECT 'a'::char(4) AS c) codes");
+            for (String given : List.of("'x'", "'none'", "NULL", "'longer'")) {
+                assertThat(TestCluster.query(connection, "EXECUTE mix(" + given + ")"))
+                        .containsExactly("a   ");
+            }
+        }
+    }
+
+    @Test
+    void aParameterInBinaryIsReadAsOneInText() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE spaced (c char(4), b bpchar)");
+        Finished python = Finished.run("", "/usr/bin/python3", "-c", """
+                import psycopg, sys
+                wire = psycopg.connect(sys.argv[1], autocommit=True).pgconn
+                wire.exec_params(b"INSERT INTO spaced VALUES ($1, $2)", [b"a ", b"b  "], None, [1, 1])
+                wire.prepare(b"mix", b"SELECT CASE WHEN b = $1 THEN c ELSE $2 END, b FROM spaced")
+                wire.describe_prepared(b"mix")
+                row = wire.exec_prepared(b"mix", [b"b ", b"none"], [1, 1])
+                print(row.error_message or [row.get_value(0, 0), row.get_value(0, 1)])
+                """, CLUSTER.url(0));
+        assertThat(python.output().strip()).isEqualTo("[b'a   ', b'b  ']");
+    }
+
+    @Test
+    @KnownIssue(name = "bpchar-parameter-loses-its-spaces", failsWith = "the stored spaces")
+    void aParameterThatIsDeclaredABpcharKeepsItsSpaces() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE declared (b bpchar)");
+        try (Connection connection = CLUSTER.connect(0);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO declared VALUES (?)")) {
+            insert.setObject(1, "a  ", Types.CHAR);
+            insert.execute();
+        }
+        assertThat(CLUSTER.query(0, "TABLE declared")).as("the stored spaces").containsExactly("a  ");
+    }
+
+    @Test
+    @KnownIssue(name = "mixed-lengths-lose-their-padding", failsWith = "beside a text")
+    void nullifTellsATextFromAVarchar() throws SQLException {
+        assertThat(CLUSTER.query(0, "SELECT nullif('a'::char(4), 'b'::text)"))
+                .as("beside a text")
+                .containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            one_length; c
+            any_length; coalesce(c, 'x')
+            """)
+    void anArrayOfCharIsLoadedAndRestored(String table, String element, @TempDir Path folder) throws Exception {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE %s AS SELECT ARRAY[%s, NULL] AS codes FROM (SELECT 'ab'::char(4) AS c) s UNION ALL SELECT NULL"
+                        .formatted(table, element));
+        String question = "SELECT codes, codes[1] = 'ab', length(codes[1]) FROM " + table + " ORDER BY codes";
+        List<String> before = CLUSTER.query(0, question);
+        String file = folder.resolve("codes.csv").toString();
+        Finished.tideline("export", "--url", CLUSTER.url(0), table, file);
+        CLUSTER.execute(0, "TRUNCATE " + table);
+        Finished.tideline("load", "--url", CLUSTER.url(0), table, file);
+        assertThat(CLUSTER.query(0, question)).isEqualTo(before);
+        Finished dump = Finished.run("", "pg_dump", CLUSTER.url(0), "-t", table);
+        CLUSTER.execute(0, "DROP TABLE " + table);
+        Finished.run(dump.output(), "psql", "-Xq", CLUSTER.url(0));
+        assertThat(CLUSTER.query(0, question)).isEqualTo(before);
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +27,30 @@ class OpenCatalogIssuesTest {
         String printed =
                 CLUSTER.query(0, "SELECT pg_get_viewdef('pairs'::regclass)").getFirst();
         assertThat(CLUSTER.query(0, printed)).as("rows of the printed view").isEqualTo(CLUSTER.query(0, "TABLE pairs"));
+    }
+
+    @Test
+    void aPrintedJoinTakesNoNameFromItsNeighbours() throws SQLException {
+        String view = "CREATE VIEW %s AS SELECT (SELECT sum(j.id) FROM near%s, (grown e JOIN generate_series(1, %s) s"
+                + " ON s = id AND s = %s AND to_jsonb(e) IS NOT NULL) j) FROM far";
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE grown AS SELECT generate_series(1, 3) AS id",
+                "CREATE TABLE near AS SELECT generate_series(1, 2) AS z, 3 AS top; CREATE TABLE far AS SELECT 3 AS z",
+                view.formatted("bare", "", "3", "z"),
+                view.formatted("qualified", " far", "3", "far.z"),
+                view.formatted("sideways", "", "top", "far.z"),
+                view.formatted("both_ways", "", "top", "z"),
+                "ALTER TABLE grown ADD later int");
+        for (String name : List.of("bare", "qualified", "sideways")) {
+            assertThat(CLUSTER.query(0, printed(name))).as(name).containsExactly("6");
+        }
+        TestCluster.assertFails("42703", () -> CLUSTER.query(0, printed("both_ways")));
+    }
+
+    private static String printed(String view) throws SQLException {
+        return CLUSTER.query(0, "SELECT pg_get_viewdef('" + view + "'::regclass)")
+                .getFirst();
     }
 
     @Test
