@@ -13,8 +13,8 @@ The copy stops short of that version. The node exits alone, and is not marked as
 
 **Not chosen.** A digest of the state. It would have to be the same in every release, whose records grow, and no existing bookmark has one.
 
-**Left.** A rule that keeps its verdict and changes its effect is noticed only once a later verdict differs. Nor are the entries after the bookmark checked, which is two seconds old at most.
+**Left.** A rule that keeps its verdict and changes its effect is noticed only once a later verdict differs. Nor are the entries after the bookmark checked, which after a crash is two seconds old at most. A planned stop saves it after the node's last statement.
 
 **Cost.** One comparison for each entry.
 
-**Tests.** `ForkTest.aReplayThatGivesAnotherCatalogStopsTheNode` and `LocalCatalogTest.aCopyStopsShortOfAVersionThatItOnceSawWithAnotherHash`. Both failed before.
+**Tests.** `ForkTest.aReplayThatGivesAnotherCatalogStopsTheNode` and `LocalCatalogTest.aCopyStopsShortOfAVersionThatItOnceSawWithAnotherHash`. Both failed before, as did `ClusterCommandsTest.aNodeThatIsStoppedSavesItsBookmark`.

@@ -18,7 +18,7 @@ In short: each command about a lock went through all pairs of waiters, on every 
 
 ## A burst
 1,500 requests at once still went into the log ahead of everyone's commits, and over half the processor time went to their threads' looks for a cancel.
-Now `CommandGate` lets four requests for a key, and four releases, leave a node at a time, and each waiter of a crowd looks less often: at worst once a second, which is then how late its `lock_timeout` or cancel can be. `CommandGateTest` has the gate.
+Now `CommandGate` lets four requests for a key, and four releases, leave a node at a time, and each waiter of a crowd looks less often: at worst once a second, which is then how late its `lock_timeout` or cancel can be, [once it has waited two seconds](crowd-on-one-lock-makes-every-lock-timeout-late.md). `CommandGateTest` has the gate.
 
 | five cold nodes on three cores, one run each | a bystander's worst `INSERT` |
 |---|---|

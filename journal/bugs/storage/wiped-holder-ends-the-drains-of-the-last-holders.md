@@ -17,7 +17,7 @@ A disk with no note, a copy that is struck off, a failed disk and a damaged reti
 
 **A slip.** The note was first written to empty disks too, which may be the folder beneath a mount. `HealingTest` caught that.
 
-**Left.** An old disk is noticed by the listed files that it lacks. If every file that it missed has been retired since, it passes for whole.
+**Left.** An old disk is noticed by the listed files that it lacks. If every file that it missed has been retired since, it passes for whole: see [one old disk](old-disk-ends-the-drains-of-the-last-holders.md), and [two](two-old-disks-end-a-drain.md).
 
 **Cost.** One small synced file for each disk. A new node counts as no witness for one window, as do all after the upgrade, and one that restarts with a disk that has never had a file.
 

@@ -115,7 +115,8 @@ public final class NodeLocks {
             while (!isOver.getAsBoolean()) {
                 meanwhile.run();
                 catalog.followClosely();
-                long waitedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+                long waitedMillis =
+                        Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
                 LockSupport.parkNanos(Duration.ofMillis(CommandGate.pollMillis(sleepers.size(), waitedMillis))
                         .toNanos());
             }

@@ -374,7 +374,8 @@ public final class SessionLocks {
     }
 
     private static SqlException unreachable() {
-        return new SqlException(SqlState.UNREACHABLE, "The catalog could not be reached for a lock. Nothing was saved.");
+        return new SqlException(
+                SqlState.UNREACHABLE, "The catalog could not be reached for a lock. Nothing was saved.");
     }
 
     private void checkPatience(long sinceNanos) {

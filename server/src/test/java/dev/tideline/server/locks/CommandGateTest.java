@@ -63,8 +63,8 @@ class CommandGateTest {
     @Test
     void aRequestThatWasNotSavedIsNotReleased() {
         AtomicInteger commands = new AtomicInteger();
-        var catalog = (Catalog) Proxy.newProxyInstance(
-                Catalog.class.getClassLoader(), new Class<?>[] {Catalog.class}, (_, _, _) -> {
+        var catalog = (Catalog)
+                Proxy.newProxyInstance(Catalog.class.getClassLoader(), new Class<?>[] {Catalog.class}, (_, _, _) -> {
                     commands.incrementAndGet();
                     return new Outcome.NotSaved("no leader");
                 });

@@ -1,0 +1,17 @@
+# Without a majority, lock requests failed twice as late
+
+Status: fixed
+
+In short: a request that was never saved was released all the same, through a second gate.
+
+2027-01-10. Found by an independent model review of [the fix for a burst](waiters-for-one-lock-stop-the-cluster.md).
+
+**How it showed.** With three of five nodes paused, most of 40 calls of `pg_try_advisory_lock` got 58000 after 40 s. In b35764360 it was 20 s.
+
+**Cause.** A waiter at a gate sits out another's timeout, and then its own. It did so for the request, and again for the release.
+
+**Fix.** A request that never reached the log is not released. One whose outcome is unknown still is, and can still take that long.
+
+**Cost.** None.
+
+**Test.** `CommandGateTest.aRequestThatWasNotSavedIsNotReleased`.
