@@ -60,10 +60,15 @@ public final class Account {
     }
 
     Account from(InetAddress client) {
-        return new Account(name, id, catalog, null, client.getHostAddress());
+        return from(client.getHostAddress());
     }
 
-    /** Empty unless it logged in on this node. */
+    /** The same login, with its client's {@link #address}. */
+    public Account from(String client) {
+        return new Account(name, id, catalog, null, client);
+    }
+
+    /** Empty unless it logged in on this node, or this node writes for it. */
     public String address() {
         return address;
     }

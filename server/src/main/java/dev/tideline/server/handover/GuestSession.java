@@ -88,7 +88,8 @@ final class GuestSession implements Guest, Client {
     @Override
     public void run() {
         PortableStatement statement = start.statement();
-        Account account = Account.named(statement.user(), statement.userId(), node.catalog());
+        Account account = Account.named(statement.user(), statement.userId(), node.catalog())
+                .from(start.address());
         Session session = new Session(new Hosting(database, start.began().now()), account, this, Map.of());
         interruption = session.interruption();
         try (session) {

@@ -26,7 +26,13 @@ sealed interface HandoverMessage {
             implements HandoverMessage {}
 
     /** Asks for a statement to be described, or to be run as a transaction whose now() is that of the basis. */
-    record StartSession(long run, PortableStatement statement, int connection, ReadBasis began, boolean onlyDescribes)
+    record StartSession(
+            long run,
+            PortableStatement statement,
+            int connection,
+            String address,
+            ReadBasis began,
+            boolean onlyDescribes)
             implements HandoverMessage {}
 
     /** All of it, in answer to {@link RunWantsData}. */

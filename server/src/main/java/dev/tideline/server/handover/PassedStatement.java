@@ -157,7 +157,13 @@ final class PassedStatement implements StandIn {
         int connection = caller.settings().connectionNumber();
         return runs.start(
                 helper.getAsInt(),
-                (id, _) -> new StartSession(id, statement, connection, ReadBasis.fresh(began, began), onlyDescribes));
+                (id, _) -> new StartSession(
+                        id,
+                        statement,
+                        connection,
+                        caller.login().address(),
+                        ReadBasis.fresh(began, began),
+                        onlyDescribes));
     }
 
     private boolean sendsData(RemoteRun run, RunWantsData wanted, BooleanSupplier alone) throws IOException {

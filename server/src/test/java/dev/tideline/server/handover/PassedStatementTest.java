@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Timeout;
 class PassedStatementTest {
     private static final List<Integer> HELPERS = List.of(1, 2);
     private static final String INSERT = "INSERT INTO t VALUES (1)";
+    private static final String ADDRESS = "192.0.2.1";
     private static final String COPY = "COPY t FROM STDIN";
 
     private final OwnPace pace = new OwnPace(1);
@@ -53,13 +54,15 @@ class PassedStatementTest {
     private final RemoteRuns runs = new RemoteRuns(this::send, 1 << 24);
     private final List<Integer> asked = new ArrayList<>();
     private InputStream clientsData = new ByteArrayInputStream("1\n".getBytes(UTF_8));
-    private final Caller caller = Caller.standingIn(Account.BUILT_IN, List.of(), "id", doingNothing(Client.class));
+    private final Caller caller =
+            Caller.standingIn(Account.BUILT_IN.from(ADDRESS), List.of(), "id", doingNothing(Client.class));
 
     private Runnable onStart = () -> tell(new RunPrepared());
     private Runnable onData = () -> tell(new RunPrepared());
     private Runnable onLeave = () -> tell(new RunWritten("there", LoadIdStage.TAKEN));
     private Runnable onCancel = () -> {};
     private boolean isAlone = true;
+    private String toldAddress = "";
     private int leaves;
     private long run;
     private long events;
@@ -68,6 +71,12 @@ class PassedStatementTest {
     void theSessionLearnsWhatBecameOfItsLoadId() throws IOException {
         assertThat(write(INSERT)).isEqualTo("there");
         assertThat(caller.shownLoadId()).isEmpty();
+    }
+
+    @Test
+    void theHelperLearnsTheClientsAddressForTheAuditTrail() throws IOException {
+        write(INSERT);
+        assertThat(toldAddress).isEqualTo(ADDRESS);
     }
 
     @Test
@@ -158,6 +167,7 @@ class PassedStatementTest {
         switch (HandoverMessage.CODEC.decode(HandoverMessage.CODEC.encode(message))) {
             case StartSession start -> {
                 asked.add(node);
+                toldAddress = start.address();
                 run = start.run();
                 events = 0;
                 onStart.run();
