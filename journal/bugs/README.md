@@ -22,6 +22,7 @@ Generated: see [the journal](../README.md).
 - [Dropping a moved table opened its past](access/dropping-a-moved-table-opens-its-past.md)
 - [A dump forgot default privileges](access/dump-forgets-default-privileges.md): `pg_default_acl` was empty.
 - [A dump let writers create in public again](access/dump-lets-writers-create-in-public-again.md): pg_dump revokes only what PostgreSQL's `public` begins with.
+- [A dump made a join LATERAL, and changed its view](access/dump-makes-a-join-lateral-and-changes-its-view.md): the subquery that stands for a join is not `LATERAL` if a neighbour would then take one of its names.
 - [Those who left under b35764360 have no groups to keep](access/earlier-leavers-have-no-groups.md) (**no fix**): Their views still fail.
 - [A leaver's views stopped working for everyone](access/leavers-views-stop-working-for-everyone.md): leaving took away the groups with whose rights her views read.
 - [A lost file of the audit trail stopped every backup](access/lost-audit-file-stops-every-backup.md): no statement could name the trail's table, not even `SALVAGE`.
@@ -234,9 +235,10 @@ Generated: see [the journal](../README.md).
 - [A lost segment never failed a query whose replicas were slow to refuse it](coordination/lost-segment-hangs-slow-scan.md)
 - [A read started over for ever on nodes that faltered in turn](coordination/read-starts-over-for-ever-on-faltering-nodes.md)
 - [Readers gave up on a busy holder, and so kept it busy](coordination/readers-give-up-on-a-busy-holder.md)
+- [A real-time thread freezes a slow node](coordination/real-time-thread-freezes-a-slow-node.md): the JVM spins for threads that a real-time one keeps off the core, so no thread of a node runs in real time.
 - [A round of a dozen rows ran a hundred shards](coordination/rounds-ran-empty-shards.md)
 - [A slow gateway slows its own clients](coordination/slow-gateway-slows-its-clients.md) (**open**)
-- [A slow node never catches up with commits](coordination/slow-node-never-catches-up-with-commits.md) (**open**): lone writes now go to a helper, and the network thread comes first; what must stay on the node still waits.
+- [A slow node never catches up with commits](coordination/slow-node-never-catches-up-with-commits.md) (**open**): lone writes now go to a helper; the network thread still starves, and what must stay on the node still waits.
 - [A slow voter was never asked for a seat](coordination/slow-voter-is-never-asked-for-a-seat.md)
 - [Starting over began the deadline again](coordination/starting-over-begins-the-deadline-again.md)
 - [Nothing bounded work that was redone without end](coordination/work-that-is-redone-without-end.md)
@@ -339,6 +341,7 @@ Generated: see [the journal](../README.md).
 - [An upsert onto wide rows halted a node](memory/upsert-onto-wide-rows-halts-a-node.md): Parts were cut by the size of the proposed rows, and the stored ones came whole.
 - [An upsert that appended to texts got 53200](memory/upsert-that-appends-to-texts-gets-53200.md): `DO UPDATE` and `RETURNING` were given whole batches, however long their values.
 - [A waiter lost the room that it had made](memory/waiters-lose-the-room-they-make.md)
+- [Whole tables were broadcast to nodes that had no room for them](memory/whole-tables-broadcast-until-53200.md): a new rule sent any table of up to 500,000 rows to every node, since nodes keep those, but small nodes do not.
 - [A wide wave failed its recursion](memory/wide-wave-fails-recursion.md)
 
 ## operators
@@ -376,6 +379,7 @@ Generated: see [the journal](../README.md).
 - [A sorted subquery lost its order when it was read twice](planner/sorted-subquery-loses-its-order.md)
 - [A stored LIMIT failed after starting over](planner/stored-limit-fails-after-starting-over.md)
 - [A subquery failed on rows that nobody asks for](planner/subquery-fails-on-rows-nobody-asks-for.md) (**replaced**)
+- [Two skewed keys passed for a few pairs](planner/two-skewed-keys-pass-for-few-pairs.md): a sample's few repeated pairs were taken as a sign of few groups, so millions were sent to one gateway.
 - [An unasked recursion of doubles failed its query](planner/unasked-recursion-of-doubles-now-fails.md)
 - [Rows that nobody asked for failed USING KEY, and a LIMIT that is read twice](planner/unasked-rows-fail-keyed-recursions-and-limits.md) (**open**)
 - [An aggregate that was not proved was merged as if it were](planner/unproved-aggregate-merges-out-of-order.md)
@@ -388,6 +392,7 @@ Generated: see [the journal](../README.md).
 - [ALTER TABLE did not drop first](sql/alter-table-does-not-drop-first.md): Actions ran as written, so a new check could be dropped by its own statement.
 - [`arg_max` of a large `jsonb` failed, and its ties went by text](sql/arg-max-of-a-large-jsonb-fails.md): the key that settles a tie is now made only when there is one.
 - [Calls of arg_max take one row](sql/arg-max-takes-one-row.md)
+- [A parameter that is declared a BPCHAR loses its last spaces](sql/bpchar-parameter-loses-its-spaces.md) (**open**): mended for a parameter in binary that has no type, and open for one that the client declares a `bpchar`.
 - [CASE ran its subquery once for each WHEN](sql/case-runs-its-subquery-for-each-when.md)
 - [A cast of a constant declared no scale](sql/cast-of-a-constant-declared-no-scale.md)
 - [coalesce shifted a vector's subscripts](sql/coalesce-shifts-a-vectors-subscripts.md)
@@ -440,6 +445,7 @@ Generated: see [the journal](../README.md).
 - [A percentile of no rows gave no row](sql/percentile-of-no-rows-gives-no-row.md)
 - [`pg_dump --quote-all-identifiers` was refused](sql/pg-dump-cannot-quote-all-identifiers.md)
 - [Powers of decimals lost a cent](sql/powers-of-decimals-lose-a-cent.md)
+- [A prepared mix of a CHAR(n) and a parameter never ran](sql/prepared-coalesce-of-a-char-never-runs.md): the mix is a `BPCHAR` whatever the parameter holds, and however it is sent.
 - [random() was drawn once for all outer rows](sql/random-is-drawn-once-for-all-rows.md)
 - [RANGE frames of months, and of days in a zone](sql/range-frames-of-months-differ.md)
 - [Rare forms of SQL gave wrong answers](sql/rare-forms-give-wrong-answers.md)
@@ -457,6 +463,7 @@ Generated: see [the journal](../README.md).
 - [A subscription ended when an unread column changed](sql/subscription-ends-when-an-unread-column-changes.md)
 - [A table from a query lost its lengths](sql/table-from-a-query-loses-its-lengths.md)
 - [A table made from a query rounded later inserts](sql/table-from-a-query-rounds-later-inserts.md)
+- [A table with an array of CHAR could not be restored or loaded](sql/table-with-an-array-of-char-cannot-be-restored-or-loaded.md): a dump declares it `bpchar[]`, and `load` may send it as an array of texts.
 - [Text after a shape was dropped](sql/text-after-a-shape-is-dropped.md): with one bracket misplaced, a polygon was saved without its hole.
 - [Three calls of functions that differed from PostgreSQL's](sql/three-calls-of-functions-that-differed.md)
 - [Tiny decimals lost digits, and huge ones overflowed](sql/tiny-and-huge-decimals.md)

@@ -120,9 +120,8 @@ final class Hedging {
         }
         for (NodeProgress node : attempts.assignees()) {
             // Among many cells every node coordinates, and would ping its whole cell whenever short jobs are held up.
-            boolean isWorthWatching = tempo == Tempo.CROWDED || clock.now() < tempo.longestUnjudgedNanos()
-                    ? node.pingedAt != NOT_YET
-                    : node.sequence > 0;
+            boolean watchesAll = tempo != Tempo.CROWDED && clock.now() >= tempo.longestUnjudgedNanos();
+            boolean isWorthWatching = watchesAll ? node.sequence > 0 : node.pingedAt != NOT_YET;
             if (isWorthWatching && node.node != id.coordinator()) {
                 health.watch(node.node, age);
             }
