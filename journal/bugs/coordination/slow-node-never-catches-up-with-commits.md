@@ -28,7 +28,7 @@ One run each, of 15 to 20 s, on five cores of a busy machine. All rows have writ
 
 **Wrong guess:** that priorities decide who gets a short turn. Being continued wakes all 130 threads, and the fair scheduler lets them run before one that has just had more than its share. So the yield and the appliers' lower priority showed no gain by themselves. They stay, for the sessions' sake. Idle disk threads, a quarter of all, now end after two seconds and not sixty.
 
-**Real time was taken out again,** since it [froze a node](real-time-thread-freezes-a-slow-node.md). That gives up the last row of the table. Without it, on three cores of a machine with a load of 130 to 210, the case's worst `COPY` took 34 s and its worst lookup 20 s, against 2.2 and 1.5 s without others' commits.
+**Real time was taken out again,** since it [froze a node](real-time-thread-freezes-a-slow-node.md). That gives up the last row of the table. Without it, on three cores of a machine with a load of 130 to 210, the case's worst `COPY` took 34 s and its worst lookup 20 s, against 2.2 and 1.5 s without others' commits. Having the appliers sleep for 5 ms between entries, rather than yield, gave 36 and 26 s in one run, and was dropped. Far fewer threads are the likelier cure, and were not tried.
 
 **Still open.** A block's `UPDATE` or upsert, a write with `RETURNING`, a definition and a large `COPY` wait for the copy. So may a write that began before the verdict. In one run with real time that got `58000`, since the network thread ran, and so its read's patience did too. A slow node whose voters are well now waits. Even with real time, the case's worst times were 4.5 and 4.3 s, against a limit of 2 s over the healthy time. A young collection takes 1.5 s there.
 

@@ -7,8 +7,10 @@ import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.transactions.WireSession;
 import dev.tideline.bench.run.Slowdown;
+import dev.tideline.cli.client.Connections;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +31,7 @@ class OpenSlowNodeIssuesTest {
     private static final int COPIED_ROWS = 1100;
     private static final TestCluster CLUSTER = TestCluster.create(5, "768m");
 
-    /** One for each test. They log in first, since a login waits for the latest definition. */
+    /** One for each test. They log in while the node is well. */
     private static final List<WireSession> SESSIONS = new ArrayList<>();
 
     private static int sessionsUsed;
@@ -46,7 +48,7 @@ class OpenSlowNodeIssuesTest {
                 "CREATE TABLE others (k INTEGER)",
                 "CREATE TABLE t (k INTEGER PRIMARY KEY, note TEXT)",
                 "INSERT INTO t VALUES (0, '')");
-        for (int test = 0; test < 4; test++) {
+        for (int test = 0; test < 5; test++) {
             SESSIONS.add(new WireSession(CLUSTER.url(SLOW)));
         }
         ProcessHandle node = CLUSTER.local().process(SLOW).orElseThrow();
@@ -98,8 +100,19 @@ class OpenSlowNodeIssuesTest {
         assertAnswers("COPY " + COPIED_ROWS + ", I", session -> session.copy("t", rows));
     }
 
+    @Test
+    @KnownIssue(name = "slow-node-drops-logins-under-light-load", failsWith = ANSWER)
+    void aLoginAfterADefinition() {
+        assertAnswers("in", _ -> {
+            CLUSTER.execute(0, "CREATE USER ann PASSWORD 'secret' IN ROLE reader");
+            Connections.open(CLUSTER.url(SLOW).replace("//tideline@", "//ann:secret@"))
+                    .close();
+            return "in";
+        });
+    }
+
     private interface Exchange {
-        String with(WireSession session) throws IOException;
+        String with(WireSession session) throws IOException, SQLException;
     }
 
     private static void assertAnswers(String expected, Exchange exchange) {
