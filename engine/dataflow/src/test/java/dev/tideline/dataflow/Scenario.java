@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -47,6 +48,8 @@ final class Scenario {
     private final SplittableRandom random;
     private final int nodeCount;
     private final Subject workload;
+    private static final long WIDE_REDUCER_ROWS = 200;
+
     private final Snapshot snapshot;
     private final SimulatedCluster cluster;
     private final int gateway;
@@ -66,6 +69,12 @@ final class Scenario {
         return new Scenario(seed, Memory.USUAL, Workload.all(), mostSplitsAtOnce);
     }
 
+    /** On 200 nodes, where so few rows are worth a reducer that relays hold no grouping's states, and combiners must. */
+    static Scenario combining(long seed, List<String> queries) {
+        return new Scenario(
+                seed, Memory.USUAL, queries, _ -> 200, (_, _) -> WIDE, 0, Sizes.USUAL.mostSplitsAtOnce(), 2);
+    }
+
     private Scenario(long seed, Memory memory, List<String> queries, int mostSplitsAtOnce) {
         this(
                 seed,
@@ -76,7 +85,8 @@ final class Scenario {
                         : seed % 50 == 0 ? 200 : List.of(5, 5, 8, 16, 33, 70).get(random.nextInt(6)),
                 (nodeCount, random) -> nodeCount >= 200 ? WIDE : SMALL.get(random.nextInt(SMALL.size())),
                 0,
-                mostSplitsAtOnce);
+                mostSplitsAtOnce,
+                WIDE_REDUCER_ROWS);
     }
 
     Scenario(long seed, Memory memory, List<String> queries, int nodeCount, Subject subject) {
@@ -85,7 +95,15 @@ final class Scenario {
 
     /** The last so many nodes hold no data, and none of them is the gateway. */
     Scenario(long seed, Memory memory, List<String> queries, int nodeCount, Subject subject, int newcomers) {
-        this(seed, memory, queries, _ -> nodeCount, (_, _) -> subject, newcomers, Sizes.USUAL.mostSplitsAtOnce());
+        this(
+                seed,
+                memory,
+                queries,
+                _ -> nodeCount,
+                (_, _) -> subject,
+                newcomers,
+                Sizes.USUAL.mostSplitsAtOnce(),
+                WIDE_REDUCER_ROWS);
     }
 
     private Scenario(
@@ -95,7 +113,8 @@ final class Scenario {
             ToIntFunction<SplittableRandom> nodes,
             BiFunction<Integer, SplittableRandom, Subject> subject,
             int newcomers,
-            int mostSplitsAtOnce) {
+            int mostSplitsAtOnce,
+            long wideReducerRows) {
         this.queries = queries;
         this.seed = seed;
         this.random = new SplittableRandom(seed);
@@ -109,7 +128,7 @@ final class Scenario {
                 oneOf(0, 8192),
                 oneOf(0, 0, 20_000),
                 oneOf(0, 500_000),
-                nodeCount >= 200 ? 200 : oneOf(5, 50, 40_000),
+                nodeCount >= 200 ? wideReducerRows : oneOf(5, 50, 40_000),
                 oneOf(200, 1 << 20),
                 Memory.USUAL);
         Network network = random.nextInt(3) == 0
@@ -124,6 +143,15 @@ final class Scenario {
     Scenario storing() {
         storing = true;
         cluster.storage().misbehave(oneOf(0.0, 0.2), oneOf(2, 200, 3000) * MILLISECOND);
+        return this;
+    }
+
+    /** Is shown every message that is sent. */
+    Scenario watching(Consumer<Message> watcher) {
+        cluster.rewriteMessages(encoded -> {
+            watcher.accept(Outbox.MESSAGES.decode(encoded));
+            return encoded;
+        });
         return this;
     }
 

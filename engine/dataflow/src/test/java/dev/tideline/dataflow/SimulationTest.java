@@ -5,7 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.plan.physical.OutputForm;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +76,35 @@ class SimulationTest {
                 .forEach(seed -> assertThatCode(new Scenario(seed, Memory.USUAL, shuffles)::play)
                         .as("seed %d", seed)
                         .doesNotThrowAnyException());
+    }
+
+    @Test
+    void norOneWhoseStatesAreCombined() {
+        List<String> groupings = List.of(
+                "SELECT g, sum(v), count(v) FROM facts GROUP BY g",
+                "SELECT day, count(DISTINCT g) FROM facts GROUP BY day");
+        Set<QueryId> combined = ConcurrentHashMap.newKeySet();
+        int seeds = 16;
+        LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
+                .parallel()
+                .forEach(seed -> assertThatCode(Scenario.combining(seed, groupings)
+                                .watching(message -> noteCombiners(message, combined))::play)
+                        .as("seed %d", seed)
+                        .doesNotThrowAnyException());
+
+        assertThat(combined).hasSizeGreaterThan(seeds / 4);
+    }
+
+    /** In these queries, only combiners hold states that they have not scanned for. */
+    private static void noteCombiners(Message message, Set<QueryId> queries) {
+        if (message instanceof Message.Assign assign && assign.definition().length > 0) {
+            Job job = Outbox.JOBS.decode(assign.definition());
+            if (job.fragment().table().isEmpty()
+                    && job.output().route() instanceof OutputSpec.Route.Hold
+                    && job.output().form() instanceof OutputForm.Partials) {
+                queries.add(assign.query());
+            }
+        }
     }
 
     @Test

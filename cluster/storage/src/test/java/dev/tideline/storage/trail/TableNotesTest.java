@@ -47,7 +47,8 @@ class TableNotesTest {
     void aNoteIsTheSameWhateverTheDefaults() {
         for (long id : List.of(0L, 77L)) {
             assertThat(TableNotes.of(added("4711", id), List.of()))
-                    .isEqualTo(TableNotes.of(added("0815", id), List.of()));
+                    .isEqualTo(TableNotes.of(added("0815", id), List.of()))
+                    .isEqualTo(TableNotes.of(added("a longer secret", id), List.of()));
         }
         assertThat(TableNotes.of(dropped(ADDED, 4711), List.of()))
                 .isEqualTo(TableNotes.of(dropped(ADDED, 815), List.of()));

@@ -2,7 +2,9 @@ package dev.tideline.plan.placement;
 
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Cells;
+import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Estimates;
 import java.util.Set;
@@ -26,7 +28,7 @@ record MergeTree(Estimates estimates, Capacity capacity) {
 
     boolean suits(Plan.Grouped grouped) {
         if (capacity.nodes() <= Cells.MOST_DIRECT_HOLDERS
-                || !grouped.calls().stream().allMatch(call -> SMALL_STATES.contains(call.function()))) {
+                || !grouped.calls().stream().allMatch(MergeTree::hasSmallState)) {
             return false;
         }
         double groups = estimates.distinct(grouped.input(), grouped.keys());
@@ -38,6 +40,10 @@ record MergeTree(Estimates estimates, Capacity capacity) {
         double atGateway = Math.min(rows, groups * pieces * cells);
         return groups <= (double) capacity.mostBroadcastRows() / ROWS_PER_GROUP
                 && Math.max(atRelay, atGateway) <= (double) STATES_TIMES_USUAL_GROUPS * capacity.mostGatewayGroups();
+    }
+
+    private static boolean hasSmallState(AggregateCall call) {
+        return SMALL_STATES.contains(call.function()) && call.result().type().layout() != Type.Layout.TEXT;
     }
 
     /** Before any filter. A join's right side is read in an earlier stage. */
