@@ -145,13 +145,16 @@ class SeveralDisksTest {
         try (StorageCluster cluster = cluster(2)) {
             load(cluster, "early", 20);
             CatalogState backup = cluster.catalog.state();
-            List<Path> early = cluster.files(1, 1);
             load(cluster, "late", 20);
-            List<Path> late = cluster.files(1, 1).stream()
-                    .filter(file -> !early.contains(file))
-                    .toList();
+            Set<String> lateNames = cluster.content("late").segments().stream()
+                    .map(segment -> SegmentStore.fileName(segment.id(), segment.checksum()))
+                    .collect(Collectors.toSet());
             letBeatsPass(20);
             IntStream.range(0, NODES).forEach(cluster::stop);
+            // Only now, and by name: until the stop, the balancer moves both tables' files between the disks.
+            List<Path> late = cluster.files(1, 1).stream()
+                    .filter(file -> lateNames.contains(file.getFileName().toString()))
+                    .toList();
             cluster.catalog.goBackTo(backup);
 
             try (var _ = DiskFault.DEAD.strike(cluster.folder(1, 1))) {
