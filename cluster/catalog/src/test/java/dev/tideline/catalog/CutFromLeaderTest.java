@@ -40,9 +40,14 @@ class CutFromLeaderTest {
                 cluster.cut(leader, writer);
                 Object proposals = Internals.get(cluster.node(writer), "proposals");
                 // While this clock stands still, the leader is never due to race the relay.
-                Internals.set(Internals.get(proposals, "detour"), "clock", (LongSupplier) () -> 0);
+                Object detour = Internals.get(proposals, "detour");
+                Internals.set(detour, "clock", (LongSupplier) () -> 0);
                 var nextCall = (AtomicLong) Internals.get(proposals, "calls", "nextId");
                 cluster.create(writer, "first" + writer);
+                // A commit that shows in the node's copy before its receipt has come teaches it no way.
+                for (int more = 0; more < 5 && List.of(-1, leader).contains(Internals.get(detour, "relay")); more++) {
+                    cluster.create(writer, "another" + writer + more);
+                }
                 for (int commit = 0; commit < 10; commit++) {
                     long firstCall = nextCall.get();
                     assertThat(cluster.node(writer).submit(new Command.Nothing()))

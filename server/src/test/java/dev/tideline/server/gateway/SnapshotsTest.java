@@ -41,7 +41,11 @@ class SnapshotsTest {
     private int snapshotsTaken;
     private long heardNanos;
 
-    private final Catalog lagging = stub(Catalog.class, (_, _, _) -> copy);
+    private final Catalog lagging = stub(Catalog.class, (_, method, _) -> switch (method.getName()) {
+        case "self" -> 0;
+        case "isSlow" -> false;
+        default -> copy;
+    });
 
     private final Caller caller =
             Caller.standingIn(Account.BUILT_IN, List.of(), "", stub(Client.class, (_, _, _) -> heardNanos));
