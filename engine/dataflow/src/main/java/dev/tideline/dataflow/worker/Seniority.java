@@ -21,9 +21,6 @@ final class Seniority {
     private static final long SHORT_NANOS_PER_CORE = 25 * MILLISECOND;
     private static final long MOST_NANOS_PER_CORE = 600 * MILLISECOND;
 
-    /** In a crowd, short queries never stop coming. They no longer pass one that has waited so many times its own work. */
-    private static final int MOST_WAIT_PER_USE = 8;
-
     /** Enough to finish what is not worth handing back. */
     private static final int HURRIED_TURNS = 4;
 
@@ -79,11 +76,10 @@ final class Seniority {
         if (host.computeBacklog() > 0 && Cells.count(host.nodeCount()) > 1 && isWatched.compareAndSet(false, true)) {
             host.controlAfter(usual.patienceNanos(), this::look);
         }
-        long used = usedNanos();
-        if (used < SHORT_NANOS_PER_CORE || (used < MOST_NANOS_PER_CORE && waitedNanos() > MOST_WAIT_PER_USE * used)) {
+        if (usedNanos() < SHORT_NANOS_PER_CORE) {
             host.computeShort(turn, cameAt);
         } else {
-            host.compute(turn, used < MOST_NANOS_PER_CORE ? cameAt : host.nanos());
+            host.compute(turn, usedNanos() < MOST_NANOS_PER_CORE ? cameAt : host.nanos());
         }
     }
 
