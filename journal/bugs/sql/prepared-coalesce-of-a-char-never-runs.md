@@ -10,6 +10,6 @@ In short: the mix is a `BPCHAR` whatever the parameter holds, and however it is 
 
 **Fix.** A parameter never counts as having the length. One that was inferred to be a `bpchar` is bound with no type, as it was described.
 
-**Wrong guess.** That only the binary form had the second cause. `EXECUTE` had it too, so both now ask `Prepared.staysOpen`.
+**Wrong guess.** That only the binary form had the second cause. `EXECUTE` had it too, so both now ask `Prepared.leaveOpen`.
 
 **Test.** `ConstantsTest.aPreparedMixHasOneTypeWhateverItsParameter` and `aParameterInBinaryIsReadAsOneInText`.

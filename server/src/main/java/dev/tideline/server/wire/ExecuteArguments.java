@@ -46,11 +46,10 @@ final class ExecuteArguments {
                 .orElseThrow()) {
             row.deliver(Long.MAX_VALUE, batch -> {
                 for (int column = 0; column < types.size() && batch.size() > 0; column++) {
-                    parameters.add(new Planner.Parameter(
-                            prepared.staysOpen(column, session)
-                                    ? null
-                                    : row.columns().get(column).type(),
-                            batch.column(column).get(0)));
+                    Planner.Parameter read = new Planner.Parameter(
+                            row.columns().get(column).type(),
+                            batch.column(column).get(0));
+                    parameters.add(prepared.leaveOpen(column, read, session));
                 }
             });
         }

@@ -19,14 +19,15 @@ public final class WireType {
     static final WireType NUMERIC = of(Type.numeric(0));
     static final WireType VARCHAR = register(1043, Type.TEXT);
     static final WireType BPCHAR = register(1042, Type.TEXT);
+    static final WireType BPCHAR_ARRAY = register(1014, Type.TEXT_ARRAY);
     /** The client leaves the type to us. */
     static final WireType UNKNOWN = register(705, null);
 
     static {
         int name = 19;
         register(name, Type.TEXT);
-        // The arrays of VARCHAR, NAME and CHAR(n).
-        List.of(1015, 1003, 1014).forEach(oid -> register(oid, Type.TEXT_ARRAY));
+        // The arrays of VARCHAR and NAME.
+        List.of(1015, 1003).forEach(oid -> register(oid, Type.TEXT_ARRAY));
     }
 
     final int oid;

@@ -27,7 +27,7 @@ public final class TextLimits {
             if (dropsSpaces(table, index) && vectors.get(index) instanceof TextVector padded) {
                 vectors.set(index, cut(padded, column, index));
             } else if (isArrayOfOneLength(column.type()) && vectors.get(index) instanceof TextVector arrays) {
-                vectors.set(index, withoutSpaces(arrays));
+                vectors.set(index, cutElements(arrays, column, index));
             } else if (column.longest() > 0
                     && vectors.get(index) instanceof TextVector text
                     && mayExceed(text, column.longest())) {
@@ -51,15 +51,16 @@ public final class TextLimits {
                 && !PaddedTextType.holdsSpaces(type.element());
     }
 
-    private static Vector withoutSpaces(TextVector arrays) {
+    private static Vector cutElements(TextVector arrays, Column column, int index) {
         VectorBuilder kept = new VectorBuilder(Type.TEXT);
         for (int row = 0; row < arrays.size(); row++) {
-            kept.add(arrays.isNull(row) ? null : withoutSpaces(Utf8Span.of(arrays, row)));
+            kept.add(arrays.isNull(row) ? null : cutElements(Utf8Span.of(arrays, row), column, row, index));
         }
         return kept.build();
     }
 
-    private static Utf8Span withoutSpaces(Utf8Span array) {
+    private static Utf8Span cutElements(Utf8Span array, Column column, int row, int index) {
+        int longest = column.type().element().precision();
         VectorBuilder read = new VectorBuilder(Type.TEXT);
         for (int at = array.from(); at < array.to(); ) {
             at = PackedArray.read(array.bytes(), at, Type.Layout.TEXT, read);
@@ -67,7 +68,12 @@ public final class TextLimits {
         Vector elements = read.build();
         VectorBuilder trimmed = new VectorBuilder(Type.TEXT);
         for (int at = 0; at < elements.size(); at++) {
-            trimmed.add(elements.get(at) instanceof String text ? PaddedTextType.unpadded(text) : null);
+            String element = elements.get(at) instanceof String text ? PaddedTextType.unpadded(text) : null;
+            if (element != null && fit(element, longest).isEmpty()) {
+                throw new BadRowException(
+                        SqlState.TEXT_TOO_LONG, tooLong(column.name(), "character", longest), row, index);
+            }
+            trimmed.add(element);
         }
         return PackedArray.of(trimmed.build(), 0, elements.size());
     }

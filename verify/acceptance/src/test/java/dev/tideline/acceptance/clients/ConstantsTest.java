@@ -170,6 +170,74 @@ class ConstantsTest {
         assertThat(python.output().strip()).isEqualTo("[b'a   ', b'b  ']");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            a; 2; SELECT count(*) FROM codes WHERE c = $1 OR name LIKE concat($1, '%')
+            a; 1; SELECT count(*) FROM codes WHERE $1 = c AND $1 ~ '^a$'
+            "a "; "a ."; SELECT concat($1, '.') FROM (SELECT 1 FROM codes WHERE c = $1) found
+            "a "; 1; SELECT count(*) FROM codes WHERE c IN ($1, 'q') AND c BETWEEN $1 AND $1
+            "a "; 1; SELECT count(*) FROM codes WHERE $1 IN (c, 'q') AND $1 IN (SELECT c FROM codes)
+            "a "; "a "; UPDATE codes SET b = $1 WHERE c = $1 RETURNING b
+            "a "; "a   "; UPDATE codes SET c = $1 WHERE c = $1 RETURNING c
+            """)
+    void aParameterThatIsUsedTwiceTakesNoPadding(String given, String answer, String query) throws SQLException {
+        try (Connection connection = CLUSTER.connect(0);
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TEMP TABLE codes (c char(4), name text, b bpchar)");
+            statement.execute("INSERT INTO codes VALUES ('a', 'x', NULL), ('z', 'apple', NULL)");
+            statement.execute("PREPARE twice AS " + query);
+            assertThat(TestCluster.query(connection, "EXECUTE twice('" + given + "')"))
+                    .containsExactly(answer);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            ARRAY[c] || $1; {"a   ","a   "}
+            coalesce(ARRAY[c], $1); {"a   "}
+            ARRAY[c] <@ $1; t
+            c = ANY ($1); t
+            """)
+    void anArrayOfCharIsReadAlikeHoweverItIsSent(String value, String answer) throws Exception {
+        Finished python = Finished.run("", "/usr/bin/python3", "-c", """
+                import psycopg, struct, sys
+                wire = psycopg.connect(sys.argv[1], autocommit=True).pgconn
+                wire.exec_(f"PREPARE q AS SELECT {sys.argv[2]} FROM (SELECT 'a'::char(4) AS c) codes".encode())
+                wire.describe_prepared(b"q")
+                for row in (wire.exec_prepared(b"q", [b'{"a   "}']),
+                            wire.exec_(b"EXECUTE q(ARRAY['a   '])"),
+                            wire.exec_prepared(b"q", [struct.pack("!6i", 1, 0, 1042, 1, 1, 4) + b"a   "], [1])):
+                    print((row.error_message or row.get_value(0, 0)).decode())
+                """, CLUSTER.url(0), value);
+        assertThat(python.output().lines()).containsExactly(answer, answer, answer);
+    }
+
+    @Test
+    void anArrayOfCharHoldsItsElementsToTheirLength() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE short_codes AS SELECT ARRAY['a'::char(4)] AS codes");
+        assertFails("22001", () -> CLUSTER.execute(0, "INSERT INTO short_codes VALUES ('{b,toolong}')"));
+        CLUSTER.execute(0, "INSERT INTO short_codes VALUES ('{\"four  \",NULL}')");
+        assertThat(CLUSTER.query(0, "TABLE short_codes")).containsExactlyInAnyOrder("{\"a   \"}", "{four,NULL}");
+    }
+
+    @Test
+    @KnownIssue(name = "dump-gives-up-a-join-with-outer-and-lateral-names", failsWith = "the dumped view")
+    void aDumpSpellsAJoinThatReadsANeighbourAndAnOuterName() throws Exception {
+        CLUSTER.execute(
+                0,
+                "CREATE SCHEMA j; CREATE TABLE j.a (id int, x text)",
+                "CREATE TABLE j.g (z int, y int); CREATE TABLE j.o (z int)",
+                """
+                CREATE VIEW j.v AS SELECT (
+                    SELECT sum(joined.id)
+                    FROM j.g, (j.a e JOIN generate_series(1, y) s ON id = z AND to_jsonb(e) ? 'x') joined) AS n
+                FROM j.o""",
+                "ALTER TABLE j.a ADD later int");
+        assertThat(Finished.run("", "pg_dump", CLUSTER.url(0), "-n", "j").output())
+                .as("the dumped view")
+                .doesNotContain("a dump cannot spell");
+    }
+
     @Test
     @KnownIssue(name = "bpchar-parameter-loses-its-spaces", failsWith = "the stored spaces")
     void aParameterThatIsDeclaredABpcharKeepsItsSpaces() throws SQLException {
