@@ -117,3 +117,62 @@ Such queries had shuffled as much before. Now that more groupings go up the tree
 With two slow machines, one of them the leader, other nodes' commits took up to 1.7 s in the first two seconds that were timed, and at most 0.45 s afterwards. The slow machines' own took 0.6 s as a rule, and 3.6 at worst.
 
 **Tried and taken back:** calling it a crowd only when cores are wanted for 60% of the time, and not 35. A quarter of the day's queries still had the crowd's tempo. But the simulated crowd was slower to settle, at 141,000 answers an hour in `CoordinationCostTest`, whose limit is 144,000, and no run had shown a gain.
+
+## The third run
+b35764360 and then a265bc38e, on the same machines with the same seed. Only the latter logged its timeline. The hosts withheld about 3% of the time. Every answer of both days was checked, in twelve parts: none was wrong, failed or cut off.
+
+| median; p99, in ms | b35764360 | a265bc38e | target |
+|---|--:|--:|--:|
+| one at a time: ad hoc | 131; 439 | 94; 444 | 20; 52 |
+| dashboard | 112; 722 | 70; 292 | |
+| settled: ad hoc | 382; 1,880 | 137; 673 | |
+| with events: ad hoc | 457; 1,572 | 148; 797 | 60; 300 |
+| dashboard | 396; 1,458 | 113; 639 | p99 100 |
+| lookup | 34; 306 | 28; 200 | p99 60 |
+| commit | 125; 466 | 101; 258 | p99 250 |
+| two slow, others' clients: ad hoc | 1,686; 6,730 | 151; 1,482 | p99 1,046 |
+| commit | 548; 3,745 | 110; 699 | p99 372 |
+| their own clients' worst: lookup; commit | 302; 18,067 | 1,124; 4,567 | |
+| the leader dies: ad hoc | 544; 1,805 | 146; 898 | p99 1,046 |
+| commit | 140; 417 | 88; 993 | p99 372 |
+| the freight mix: one client | 111; 530 | 81; 508 | |
+| 40 clients | 1,429; 3,337 | 1,229; 6,355 | |
+| and their answers an hour | 95,800 | 86,200 | |
+
+**No row of the issue's targets is met.** The crowd, the commits' p99 when the leader dies, and a slow machine's worst lookup are worse than before.
+
+| with events, ms from the start | final | limit | planned; seated | machines | scan: half; 90%; last | reduction: half; 90%; last |
+|---|--:|--:|--:|--:|--:|--:|
+| typical ad hoc | 142 | 4.1 | 20; 23 | 161 | 55; 77; 115 | 131; 138; 141 |
+| its slowest 1% | 1,006 | 26.6 | 27; 30 | 171 | 240; 369; 698 | 481; 664; 885 |
+| typical dashboard | 117 | 2.0 | 20; 24 | 168 | 49; 67; 118 | 109; 116; 117 |
+
+**What stands in the way.** A query has its seat only after 23 ms, which is above the lone target already. Until 90% of the machines are done, the mean one spends 57% of the time before its work has come, and 6% computing. The last of about 165 one-core machines then takes another 40 to 50 ms. The cores compute for 15% of the day, and are idle for 56%.
+
+**Under faults.** The ledger's check ran for 200 s beside a crowd of 12. Two nodes were cut off, then twenty, then half were paused, and then all lost power. It had 5,636 answers and none wrong. Nodes answered again 34 to 38 s after their restart, which is no better than before.
+
+### The crowd
+I guessed that short queries starved the heavier ones, and let a query that had waited eight times its own work pass as short. After a fresh load, three rules took turns, with 40 clients for 27 s:
+
+| | answers an hour | median, ms | p99 |
+|---|--:|--:|--:|
+| short queries first | 109,600; 110,900 | 1,020; 993 | 4,553; 4,982 |
+| unless another has waited eightfold | 110,800; 114,000 | 1,013; 1,012 | 4,784; 4,764 |
+| oldest first | 120,800; 120,400 | 728; 763 | 5,268; 5,187 |
+
+**The guess was wrong,** and the rule, fb9473aa8, is taken back. Putting short queries first costs this crowd 9% of its answers, and does not explain its p99. Oldest first was not tried on the day at this size, so the order stays. That is the next trial.
+
+## On eight nodes
+2751fc384 against 10485bfe7, three runs each in turn, on a quiet machine of 32 cores.
+
+| ms | before | after |
+|---|--:|--:|
+| the day's p99, with events | 89; 92; 67 | 78; 65; 65 |
+| the freight mix, healthy: typical | 17.1; 19.7; 19.0 | 16.4; 19.2; 18.0 |
+| slow and failing: tail | 45; 53; 46 | 35; 36; 35 |
+| on disk, p99: idle lookups | 13; 16; 14 | 21; 17; 18 |
+| busy dashboards | 542; 427; 432 | 398; 301; 643 |
+| lookups beside a slow disk | 75; 99; 269 | 1,054; 196; 622 |
+| ad hoc beside a slow disk | 374; 684; 385 | 649; 933; 717 |
+
+**The day on disk seems slower beside a slow disk, and the cause was not found.** A lookup's p99 there is nearly its single worst, so three runs do not prove it. Leads: searches for keys now have priority on the disks too, and idle disk threads end after two seconds.
