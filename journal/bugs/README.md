@@ -21,6 +21,7 @@ Generated: see [the journal](../README.md).
 - [A dropped user's policy was dumped for everyone](access/dropped-users-policy-is-dumped-for-everyone.md): an unknown id was listed as OID zero, which means PUBLIC.
 - [Dropping a moved table opened its past](access/dropping-a-moved-table-opens-its-past.md)
 - [A dump forgot default privileges](access/dump-forgets-default-privileges.md): `pg_default_acl` was empty.
+- [A dump gives up a join that reads both a neighbour and an outer name](access/dump-gives-up-a-join-with-outer-and-lateral-names.md) (**open**): such a view does not restore, and such a policy lets no row through.
 - [A dump let writers create in public again](access/dump-lets-writers-create-in-public-again.md): pg_dump revokes only what PostgreSQL's `public` begins with.
 - [A dump made a join LATERAL, and changed its view](access/dump-makes-a-join-lateral-and-changes-its-view.md): the subquery that stands for a join is not `LATERAL` if a neighbour would then take one of its names.
 - [Those who left under b35764360 have no groups to keep](access/earlier-leavers-have-no-groups.md) (**no fix**): Their views still fail.
@@ -37,6 +38,7 @@ Generated: see [the journal](../README.md).
 - [An odd password was an internal error](access/odd-password-is-an-internal-error.md)
 - [An old drop is undone without USAGE](access/old-drop-is-undropped-without-usage.md)
 - [One person in many groups kept leavers in](access/one-person-in-many-groups-keeps-leavers-in.md): A search that passed the server's limit ended the whole sweep.
+- [A passed write has no address in the audit trail](access/passed-write-has-no-address-in-the-audit.md): the gateway now tells its helper the client's address.
 - [A user with no role stopped the cluster by changing its password](access/password-changes-stop-the-cluster.md)
 - [A policy took a name for an inner relation's](access/policy-takes-a-name-for-an-inner-relations.md): two more ways for a subquery to take over a name of the policy's own row.
 - [A policy that had lost a column showed every row](access/policy-that-lost-a-column-showed-every-row.md)
@@ -81,6 +83,7 @@ Generated: see [the journal](../README.md).
 - [A cancelled COMMIT left one node with another catalog](catalog/cancelled-commit-splits-one-nodes-catalog.md)
 - [Commits waited behind shuffles](catalog/commits-wait-behind-shuffles.md)
 - [A conversion forgot a NOT NULL that came meanwhile](catalog/conversion-forgets-a-not-null-that-came-meanwhile.md): An ALTER was tied to a list of facts about its table, and the list had gaps.
+- [A crowd on one lock made every lock's timeout late](catalog/crowd-on-one-lock-makes-every-lock-timeout-late.md): a waiter's first sleep was as long as that of the node's whole crowd.
 - [DROP TYPE missed an open block](catalog/drop-type-misses-an-open-block.md): Neither the lookup of a type nor the search for its name was checked at the commit.
 - [A dropped column's default outlived erasure](catalog/dropped-columns-default-outlives-erasure.md)
 - [Dropping a table undid a REVOKE](catalog/dropping-a-table-undoes-a-revoke.md)
@@ -94,6 +97,7 @@ Generated: see [the journal](../README.md).
 - [The last release opened upgraded folders, and read them otherwise](catalog/last-release-opens-upgraded-folders.md)
 - [The leader froze as it stepped down](catalog/leader-freezes-as-it-steps-down.md)
 - [A stalled disk on the leader failed every write for a minute](catalog/leader-with-stalled-disk-stops-writes.md)
+- [Without a majority, lock requests failed twice as late](catalog/lock-requests-fail-twice-as-late-without-a-majority.md): a request that was never saved was released all the same, through a second gate.
 - [A running voter acknowledged entries that were in none of its files](catalog/log-replaced-under-a-running-voter.md)
 - [A voter whose log ended before its snapshot never voted again](catalog/log-that-ends-before-its-snapshot.md)
 - [Salts told which users exist](catalog/login-salts-tell-which-users-exist.md)
@@ -238,6 +242,7 @@ Generated: see [the journal](../README.md).
 - [A real-time thread freezes a slow node](coordination/real-time-thread-freezes-a-slow-node.md): the JVM spins for threads that a real-time one keeps off the core, so no thread of a node runs in real time.
 - [A round of a dozen rows ran a hundred shards](coordination/rounds-ran-empty-shards.md)
 - [A slow gateway slows its own clients](coordination/slow-gateway-slows-its-clients.md) (**open**)
+- [A slow node drops logins under a light load](coordination/slow-node-drops-logins-under-light-load.md) (**open**): a login waits for the last definition, and so for every commit before it.
 - [A slow node never catches up with commits](coordination/slow-node-never-catches-up-with-commits.md) (**open**): lone writes now go to a helper; the network thread still starves, and what must stay on the node still waits.
 - [A slow voter was never asked for a seat](coordination/slow-voter-is-never-asked-for-a-seat.md)
 - [Starting over began the deadline again](coordination/starting-over-begins-the-deadline-again.md)
@@ -296,6 +301,7 @@ Generated: see [the journal](../README.md).
 
 ## memory
 - [A broadcast proved large when its query could no longer start over](memory/a-broadcast-that-cannot-start-over.md)
+- [A cursor over a product nearly fills a small heap](memory/a-cursor-over-a-product-nearly-fills-a-small-heap.md) (**open**): on a node of 512 MB and six cores, such a cursor leaves the heap within 10 MB of its alarm.
 - [A huge product fills the disks, though its client wants few rows](memory/a-huge-product-fills-the-disks.md)
 - [A slow or dead lender held up a gateway](memory/a-slow-lender-holds-up-a-gateway.md)
 - [A step that spilled stopped streaming, though EXPLAIN said that it streams](memory/a-step-that-spills-stops-streaming.md)
@@ -392,6 +398,7 @@ Generated: see [the journal](../README.md).
 - [ALTER TABLE did not drop first](sql/alter-table-does-not-drop-first.md): Actions ran as written, so a new check could be dropped by its own statement.
 - [`arg_max` of a large `jsonb` failed, and its ties went by text](sql/arg-max-of-a-large-jsonb-fails.md): the key that settles a tie is now made only when there is one.
 - [Calls of arg_max take one row](sql/arg-max-takes-one-row.md)
+- [An array of CHAR(n) took elements that were too long](sql/array-of-char-takes-too-long-elements.md): a write trimmed the elements, and checked no length.
 - [A parameter that is declared a BPCHAR loses its last spaces](sql/bpchar-parameter-loses-its-spaces.md) (**open**): mended for a parameter in binary that has no type, and open for one that the client declares a `bpchar`.
 - [CASE ran its subquery once for each WHEN](sql/case-runs-its-subquery-for-each-when.md)
 - [A cast of a constant declared no scale](sql/cast-of-a-constant-declared-no-scale.md)
@@ -442,10 +449,12 @@ Generated: see [the journal](../README.md).
 - [OVERLAPS beside dates dropped the time of day](sql/overlaps-beside-dates-drops-the-time-of-day.md)
 - [An analyst's aggregate could replace a window function](sql/own-aggregate-replaces-window-function.md)
 - [A parameter changed its type between uses](sql/parameter-changes-type-between-uses.md)
+- [A parameter that was used twice took the padding of a CHAR(n)](sql/parameter-used-twice-takes-a-chars-padding.md): its later uses are a `BPCHAR` of no length, as in PostgreSQL.
 - [A percentile of no rows gave no row](sql/percentile-of-no-rows-gives-no-row.md)
 - [`pg_dump --quote-all-identifiers` was refused](sql/pg-dump-cannot-quote-all-identifiers.md)
 - [Powers of decimals lost a cent](sql/powers-of-decimals-lose-a-cent.md)
 - [A prepared mix of a CHAR(n) and a parameter never ran](sql/prepared-coalesce-of-a-char-never-runs.md): the mix is a `BPCHAR` whatever the parameter holds, and however it is sent.
+- [A prepared mix of arrays of CHAR(n) never ran](sql/prepared-mix-of-char-arrays-never-runs.md): a parameter that was inferred to be a `bpchar[]` is bound with no type, however it is sent.
 - [random() was drawn once for all outer rows](sql/random-is-drawn-once-for-all-rows.md)
 - [RANGE frames of months, and of days in a zone](sql/range-frames-of-months-differ.md)
 - [Rare forms of SQL gave wrong answers](sql/rare-forms-give-wrong-answers.md)
@@ -520,6 +529,7 @@ Generated: see [the journal](../README.md).
 - [A node with a read that hung never started](storage/node-with-a-hung-disk-never-starts.md)
 - [A rewrite's note gave away a short default](storage/note-gives-away-a-short-default.md): its checksum of an added column's default could be tested against guesses.
 - [Notes of rewrites left with their nodes](storage/notes-of-rewrites-are-not-repaired.md)
+- [An old disk ended the drains of the last holders](storage/old-disk-ends-the-drains-of-the-last-holders.md): a node whose old disk lacked only retired files passed for a witness.
 - [An old snapshot's files were not repaired](storage/old-snapshots-files-are-not-repaired.md)
 - [One cut link stopped all deletion](storage/one-cut-link-stops-deletion.md)
 - [One process moved saved rows beneath a late mount](storage/one-process-moves-saved-rows-beneath-a-late-mount.md): a start made a missing `--data` folder again, on the disk beneath.
@@ -555,13 +565,16 @@ Generated: see [the journal](../README.md).
 - [Two blocks deleted one row, and a later equal row was lost](storage/two-blocks-delete-one-row-and-a-later-equal-row-is-lost.md)
 - [Two drains at once could leave four nodes up](storage/two-drains-leave-four-nodes-up.md)
 - [Two nodes ran on one folder](storage/two-nodes-share-one-folder.md)
+- [Two old disks end the drain of the last holder](storage/two-old-disks-end-a-drain.md) (**open**): of the nodes that have restarted, only one is taken to have an old disk.
 - [Updates kept retention from deleting anything](storage/updates-keep-retention-from-deleting-anything.md)
 - [A wiped holder ended the drains of the last holders](storage/wiped-holder-ends-the-drains-of-the-last-holders.md): any node that stayed and was up counted as a witness, whatever had become of its disk.
 - [A woken session dropped a permanent index](storage/woken-session-drops-a-permanent-index.md)
 - [A write on two racks stayed in one](storage/write-on-two-racks-stays-in-one.md)
 
 ## testing
+- [A first commit taught no way round](testing/a-first-commit-taught-no-way-round.md): a test took it that one commit always teaches a cut node its detour.
 - [A hung disk seemed to cost more copies than it had](testing/a-hung-disk-seemed-to-cost-more-copies-than-it-had.md): the test's pipes have no size, so the balancer filled the disk that it had listed.
+- [An early file was taken for a late one](testing/an-early-file-was-taken-for-a-late-one.md): a test listed a disk twice and took the difference for a new table's files, while the balancer moved others there.
 - [Bystanders passed for work that went on after a cancel](testing/bystanders-passed-for-work-that-went-on.md)
 - [`LargeGraphTest` raced the clock](testing/large-graph-test-raced-the-clock.md): it wanted a closure of five million edges within eight seconds.
 - [A checkout ran the commands of its earlier release](testing/old-jars-shadow-a-new-release.md)
