@@ -80,7 +80,7 @@ final class Seniority {
             host.controlAfter(usual.patienceNanos(), this::look);
         }
         long used = usedNanos();
-        if (used < SHORT_NANOS_PER_CORE || (used < MOST_NANOS_PER_CORE && waitedNanos() > MOST_WAIT_PER_USE * used)) {
+        if (used < SHORT_NANOS_PER_CORE || (used < MOST_NANOS_PER_CORE && waitedNanos() >= dev.tideline.dataflow.host.Lab.knob("wait", 8) * used)) {
             host.computeShort(turn, cameAt);
         } else {
             host.compute(turn, used < MOST_NANOS_PER_CORE ? cameAt : host.nanos());
