@@ -205,7 +205,8 @@ public final class Engine {
 
     /** Call on the control thread. */
     public void receive(int from, byte[] message) {
-        decode(message).ifPresent(decoded -> handle(from, decoded));
+        long began = System.nanoTime();
+        decode(message).ifPresent(decoded -> { handle(from, decoded); dev.tideline.dataflow.host.Lab.message('R', from, decoded, message.length, System.nanoTime() - began); });
     }
 
     /** For what was sent by {@link Host#sendRows}. Any thread may call, and does the decoding. */

@@ -163,6 +163,9 @@ public final class QuorumReads implements AutoCloseable {
 
         private CatalogState chosen;
         private long waitedMillis;
+        private final long began = System.nanoTime();
+        private final long had = copy.version();
+        private long chosenAt;
         private Future<?> timer;
 
         private final long bringsAfter;
@@ -206,6 +209,7 @@ public final class QuorumReads implements AutoCloseable {
             CatalogState local = copy.state();
             if (chosen == null && tally.isFresh(local)) {
                 chosen = local;
+                chosenAt = System.nanoTime();
             }
             if (chosen == null) {
                 askThoseUnheard(local);
@@ -213,6 +217,7 @@ public final class QuorumReads implements AutoCloseable {
                 reads.remove(id);
                 timer.cancel(false);
                 quickest = tally.holdersOf(chosen);
+                if (bringsAfter == Long.MAX_VALUE) org.slf4j.LoggerFactory.getLogger(QuorumReads.class).info("QR {} {} {} {}", System.currentTimeMillis(), (chosenAt - began) / 1000, (System.nanoTime() - chosenAt) / 1000, chosen.version() - had);
                 result.complete(chosen);
             } else {
                 handOver(chosen);

@@ -152,7 +152,7 @@ record TableSplits(PhysicalPlan plan, int nodeCount, int cores, Sizes sizes) {
     private int enoughSplits(Operation.Scan.Cut cut) {
         int most = nodeCount * ScanSplits.MOST_SPLITS_PER_NODE;
         return Cells.count(nodeCount) > 1 && cut instanceof Operation.Scan.RowRanges
-                ? Math.min(SPLITS_PER_CORE_AMONG_CELLS * cores, most)
+                ? Math.min((int) dev.tideline.dataflow.host.Lab.knob("splits", 8) * cores, most)
                 : most;
     }
 

@@ -34,7 +34,8 @@ public enum Tempo {
         if (Cells.count(host.nodeCount()) == 1) {
             return ONE_CELL;
         }
-        return isCrowded ? CROWDED : MANY_CELLS;
+        long crowd = Lab.knob("crowd", 0);
+        return crowd == 2 || (isCrowded && crowd == 0) ? CROWDED : MANY_CELLS;
     }
 
     /** Added to every wait after which a node is suspected. */
@@ -49,7 +50,7 @@ public enum Tempo {
 
     /** The least time between a relay's reports. */
     public long reportNanos() {
-        return reportNanos;
+        return this == MANY_CELLS ? Lab.knob("report", 16) * MILLISECOND : reportNanos;
     }
 
     /** The least time between a worker's pieces of early rows, after its first. */

@@ -20,7 +20,7 @@ public final class JobTimeline {
 
     private static final long NANOS_PER_MICRO = 1000;
 
-    private final boolean isOn = TimelineLog.isOn();
+    private final boolean isOn;
     private final Host host;
     private final QueryId query;
     private final Map<State, Integer> drivers = new EnumMap<>(State.class);
@@ -33,6 +33,7 @@ public final class JobTimeline {
     public JobTimeline(Host host, QueryId query) {
         this.host = host;
         this.query = query;
+        this.isOn = TimelineLog.isOn() && dev.tideline.dataflow.host.Lab.sampled(query);
         this.startedAt = host.nanos();
         this.changedAt = startedAt;
     }

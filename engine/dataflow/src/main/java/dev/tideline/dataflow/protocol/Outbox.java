@@ -19,6 +19,7 @@ public record Outbox(Host host, Consumer<Message> ownInbox, BiConsumer<QueryId, 
         if (node == host.self()) {
             host.control(() -> ownInbox.accept(message));
         } else {
+            dev.tideline.dataflow.host.Lab.message('S', node, message, 0, 0);
             host.send(node, MESSAGES.encode(message));
         }
     }
