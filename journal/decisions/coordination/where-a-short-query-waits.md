@@ -175,4 +175,5 @@ I guessed that short queries starved the heavier ones, and let a query that had 
 | lookups beside a slow disk | 75; 99; 269 | 1,054; 196; 622 |
 | ad hoc beside a slow disk | 374; 684; 385 | 649; 933; 717 |
 
-**The day on disk seems slower beside a slow disk, and the cause was not found.** A lookup's p99 there is nearly its single worst, so three runs do not prove it. Leads: searches for keys now have priority on the disks too, and idle disk threads end after two seconds.
+**The day on disk seemed slower beside a slow disk, but a second seed did not show it.** There, on a noisier host, lookups had 53, 820 and 189 ms before, and 207, 221 and 164 at c2c788551. Idle ones had 13 to 18 in both.
+A lookup's p99 is nearly its single worst, so six runs settle nothing. If it is real, the leads are that searches for keys now have priority on the disks too, and that idle disk threads end after two seconds.
