@@ -63,6 +63,12 @@ final class Expectations {
         }
     }
 
+    /** What forgets those that are added from now on, unless they have become steps. */
+    Runnable mark() {
+        Set<Premise> before = Set.copyOf(waiting);
+        return () -> waiting.retainAll(before);
+    }
+
     boolean isOneStatement() {
         return isOneStatement;
     }

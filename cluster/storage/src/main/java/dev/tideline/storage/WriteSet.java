@@ -191,6 +191,11 @@ public final class WriteSet implements AutoCloseable {
         return expectations.keptOnlyIfPresent(work);
     }
 
+    /** What forgets all that a statement has come to {@link #expect} since, if it has taken no step and is to be bound again. */
+    public Runnable markExpectations() {
+        return expectations.mark();
+    }
+
     /** Has the commit check all that is expected so far, even if the transaction changes nothing. */
     public void keepExpectations() {
         expectations.flush();

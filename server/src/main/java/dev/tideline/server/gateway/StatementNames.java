@@ -67,6 +67,7 @@ final class StatementNames implements Namespace {
     private final Set<CatalogObject> foreignTables = new HashSet<>();
     private final PastTables past;
     private final Consumer<String> onRelation;
+    private final Consumer<CatalogObject> onRead;
     private final List<StatementNames> earlier = new ArrayList<>();
 
     /** The ids of the tables beneath views that may hide rows, and of those among all that the user may read anyway. */
@@ -88,14 +89,18 @@ final class StatementNames implements Namespace {
     private boolean hidesByAJoin;
     private boolean isDefining;
 
-    /** @param onRelation is told of each table or view that the statement reaches, before any privilege is asked for */
-    StatementNames(Viewer viewer, PastTables past, Consumer<String> onRelation) {
-        this(viewer, Optional.empty(), past, onRelation);
+    /**
+     * @param onRelation is told of each table or view that the statement reaches, before any privilege is asked for
+     * @param onRead is told of each whose present rows it reads, once that is allowed
+     */
+    StatementNames(Viewer viewer, PastTables past, Consumer<String> onRelation, Consumer<CatalogObject> onRead) {
+        this(viewer, Optional.empty(), past, onRelation, onRead);
     }
 
     private StatementNames(
-            Viewer viewer, Optional<StatementNames> present, PastTables past, Consumer<String> onRelation) {
+            Viewer viewer, Optional<StatementNames> present, PastTables past, Consumer<String> onRelation, Consumer<CatalogObject> onRead) {
         this.onRelation = onRelation;
+        this.onRead = onRead;
         this.present = present.orElse(this);
         this.past = past;
         this.viewer = viewer;
@@ -207,7 +212,7 @@ final class StatementNames implements Namespace {
     @Override
     public Namespace asOf(PastPoint point) {
         return past.at(point, state -> {
-            StatementNames then = new StatementNames(viewer.asOf(state), Optional.of(present), past, onRelation);
+            StatementNames then = new StatementNames(viewer.asOf(state), Optional.of(present), past, onRelation, _ -> {});
             earlier.add(then);
             return written -> {
                 then.viewer
@@ -435,6 +440,7 @@ final class StatementNames implements Namespace {
     private Found read(CatalogObject relation, ViewSource seenAs, Permissions user, List<Permissions> readers) {
         onRelation.accept(relation.name());
         user.require(Privilege.SELECT, relation, Safeguards.ANY_COLUMN);
+        onRead.accept(relation);
         Found found = open(relation, seenAs, readers);
         RelationAccess access = access(relation, user, readers);
         return access.hasPolicies() || !user.has(Privilege.SELECT, relation) ? new Guarded(found, access) : found;

@@ -85,6 +85,7 @@ final class StatementSnapshot implements AutoCloseable {
     private Snapshot substitute;
     private Visibility ofSubstitute = Visibility.ALL;
     private boolean closed;
+    private boolean heedsLocks;
 
     private BiConsumer<Set<String>, StatementSnapshot> beforeReading = (_, _) -> {};
 
@@ -124,7 +125,7 @@ final class StatementSnapshot implements AutoCloseable {
                 caller.settings()::all);
         this.latest = Optional.ofNullable(committed)
                 .map(old -> new LatestGrants(old.directory(), catalog.local().directory(), catalog.recentDrops()));
-        this.names = new StatementNames(latest.map(viewer::limitedBy).orElse(viewer), past, trace::addTable);
+        this.names = new StatementNames(latest.map(viewer::limitedBy).orElse(viewer), past, trace::addTable, this::noteRead);
         this.settings = caller.settings();
         this.timeZone = caller.settings().timeZone();
     }
@@ -160,14 +161,28 @@ final class StatementSnapshot implements AutoCloseable {
         names = new StatementNames(
                 names.viewer().of(Account.named(Grantees.name(user, state().users()), user, catalog)),
                 past,
-                trace::addTable);
+                trace::addTable, this::noteRead);
     }
 
     /** From here on, the commit checks again each name that the statement looks up, and each privilege that it requires. */
     void recordLookups() {
         unrecorded = names;
         names = new StatementNames(
-                names.viewer().heardBy(new LookupListener(this::record, changes::expect)), past, trace::addTable);
+                names.viewer().heardBy(new LookupListener(this::record, changes::expect)), past, trace::addTable, this::noteRead);
+    }
+
+    /**
+     * From here on, and until its first definition, binding throws {@link LockedSource} at a table that another has locked against
+     * reading. A transaction's own snapshot would be no newer after a wait, so it never does.
+     */
+    void heedLocks() {
+        heedsLocks = !mayBeOld;
+    }
+
+    private void noteRead(CatalogObject relation) {
+        if (heedsLocks && !settings.locks().mayRead(relation.id(), committed())) {
+            throw new LockedSource(relation.id());
+        }
     }
 
     private void record(NameLookup lookup) {
@@ -258,6 +273,7 @@ final class StatementSnapshot implements AutoCloseable {
     }
 
     void define(Command command) {
+        heedsLocks = false;
         if (!trace.isDefinition()) {
             changes.define(command, committed(), latest);
             return;

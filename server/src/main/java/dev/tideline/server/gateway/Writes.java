@@ -104,9 +104,19 @@ final class Writes {
             if (deletes) {
                 snapshots.changes().prepareToDelete();
             }
+            Runnable forgetLookups = snapshots.changes().markExpectations();
             try (StatementSnapshot view = snapshots.next(caller, rights)) {
                 view.recordLookups();
+                if (repeatsRows || MaterializedViewChanges.storesRows(request.statement())) {
+                    view.heedLocks();
+                }
                 return run(request, new WriteStatement(catalog, view, keys, identities, alone, caller, rights));
+            } catch (LockedSource locked) {
+                forgetLookups.run();
+                caller.settings().locks().awaitSource(locked.table);
+                // It has lost to nobody.
+                attempt--;
+                startNanos = System.nanoTime();
             } catch (SqlException e) {
                 // A lone statement that lost its rows to another, or whose names have changed their meaning, runs again
                 // after that one, as it would have waited in PostgreSQL.

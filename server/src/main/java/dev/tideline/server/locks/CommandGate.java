@@ -6,6 +6,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -20,7 +21,16 @@ final class CommandGate {
 
     private final Semaphore room = new Semaphore(WIDTH, true);
     private final AtomicInteger waiters = new AtomicInteger();
-    private final AtomicLong unanswered = new AtomicLong();
+    private final AtomicLong answers = new AtomicLong();
+    private final LongSupplier clock;
+
+    /** Whoever has waited since before this time gives up. */
+    private final AtomicLong failsBeforeNanos;
+
+    CommandGate(LongSupplier clock) {
+        this.clock = clock;
+        this.failsBeforeNanos = new AtomicLong(clock.getAsLong());
+    }
 
     /** How long one of so many waiters sleeps between its looks for a cancel. A crowd's looks alone would fill a core. */
     static long pollMillis(int crowd) {
@@ -32,31 +42,44 @@ final class CommandGate {
         return Math.clamp(waitedMillis / 2, POLL_MILLIS, pollMillis(crowd));
     }
 
-    /** Once the catalog has left one unanswered, all that wait go, so that they need not learn of that in turn. */
+    /**
+     * If the catalog answers nothing for as long as a command lasts, those that have waited here for half of that time fail with it.
+     * They would otherwise learn the same in turn, or all flood the log.
+     */
     Outcome pass(Supplier<Outcome> command) {
-        boolean hasRoom = awaitRoom();
+        if (!awaitRoom(clock.getAsLong())) {
+            return new Outcome.NotSaved("the catalog has not answered the requests ahead of this one");
+        }
         try {
+            long answersBefore = answers.get();
+            long startNanos = clock.getAsLong();
             Outcome outcome = command.get();
-            if (outcome instanceof Outcome.NotSaved || outcome instanceof Outcome.Unknown) {
-                unanswered.incrementAndGet();
+            if (!(outcome instanceof Outcome.NotSaved || outcome instanceof Outcome.Unknown)) {
+                answers.incrementAndGet();
+            } else if (answers.get() == answersBefore) {
+                long halfWayNanos = startNanos + (clock.getAsLong() - startNanos) / 2;
+                failsBeforeNanos.updateAndGet(known -> known - halfWayNanos > 0 ? known : halfWayNanos);
             }
             return outcome;
         } finally {
-            room.release(hasRoom ? 1 : 0);
+            room.release();
         }
     }
 
-    private boolean awaitRoom() {
-        long before = unanswered.get();
+    private boolean awaitRoom(long sinceNanos) {
         waiters.incrementAndGet();
         try {
-            while (!room.tryAcquire(pollMillis(waiters.get()), TimeUnit.MILLISECONDS)) {
-                Cancellation.checkBeforeWaiting();
-                if (unanswered.get() != before) {
+            while (true) {
+                boolean hasRoom = room.tryAcquire(pollMillis(waiters.get()), TimeUnit.MILLISECONDS);
+                if (sinceNanos - failsBeforeNanos.get() < 0) {
+                    room.release(hasRoom ? 1 : 0);
                     return false;
                 }
+                if (hasRoom) {
+                    return true;
+                }
+                Cancellation.checkBeforeWaiting();
             }
-            return true;
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return false;

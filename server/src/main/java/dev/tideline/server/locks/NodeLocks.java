@@ -32,9 +32,9 @@ public final class NodeLocks {
 
     /** By the lock's key, so that a crowd for one lock seldom delays a request for another. */
     private final List<CommandGate> requests =
-            Stream.generate(CommandGate::new).limit(GATES).toList();
+            Stream.generate(() -> new CommandGate(System::nanoTime)).limit(GATES).toList();
 
-    private final CommandGate releases = new CommandGate();
+    private final CommandGate releases = new CommandGate(System::nanoTime);
     private final Map<Thread, BooleanSupplier> sleepers = new ConcurrentHashMap<>();
     private final AtomicBoolean isListening = new AtomicBoolean();
     private final AtomicLong nudgedNanos = new AtomicLong(System.nanoTime());
@@ -79,10 +79,14 @@ public final class NodeLocks {
         synchronized (this) {
             ids.forEach(wanted::remove);
         }
-        List<Long> left = ids.stream().filter(id -> seen().has(id)).toList();
+        releaseSoon(ids.stream().filter(id -> seen().has(id)).toList());
+    }
+
+    /** Waits only briefly for the catalog. */
+    void releaseSoon(List<Long> ids) {
         try {
-            var _ = left.isEmpty()
-                    || Thread.startVirtualThread(() -> release(left)).join(BRIEFLY);
+            var _ = ids.isEmpty()
+                    || Thread.startVirtualThread(() -> release(ids)).join(BRIEFLY);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

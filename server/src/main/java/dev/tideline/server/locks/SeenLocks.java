@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** One version of the catalog's locks, indexed once for all of a node's sessions. Immutable. */
 final class SeenLocks {
@@ -42,8 +43,11 @@ final class SeenLocks {
         return has(id) && !isGranted(id);
     }
 
-    boolean stopWrite(long table, long session, long clockMillis) {
-        return stoppingWrites.getOrDefault(table, List.of()).stream()
-                .anyMatch(lock -> lock.session() != session && lock.untilMillis() >= clockMillis);
+    /** Those of other sessions, unless they have lapsed. */
+    List<CatalogLock> stoppingWrites(Set<Long> tables, long session, long clockMillis) {
+        return tables.stream()
+                .flatMap(table -> stoppingWrites.getOrDefault(table, List.of()).stream())
+                .filter(lock -> lock.session() != session && lock.untilMillis() >= clockMillis)
+                .toList();
     }
 }

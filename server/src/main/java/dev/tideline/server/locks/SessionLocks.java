@@ -40,9 +40,17 @@ public final class SessionLocks {
 
     /** A lock may be taken again and again. Each has its own end, but all share the catalog's entry. */
     private record Hold(Name name, long id, boolean endsWithTransaction, long number, boolean isUnasked) {
-        /** It only spares the transaction a conflict, so it may be lost. */
-        boolean marksWrite() {
-            return isUnasked && name.mode() == CatalogLock.Mode.WRITE;
+        /** It only spares the transaction a conflict or another wait, so it may be lost. */
+        boolean isMark() {
+            return isUnasked && !name.mode().isExclusive();
+        }
+
+        boolean excludesOthersFrom(long table) {
+            return name.kind() == CatalogLock.Kind.TABLE && name.key() == table && name.mode().isExclusive();
+        }
+
+        boolean marksRead() {
+            return name.mode() == CatalogLock.Mode.READ;
         }
     }
 
@@ -57,6 +65,7 @@ public final class SessionLocks {
     private @Nullable NodeLocks node;
     private long user;
     private long taken;
+    private long takenBeforeStatement;
     private boolean isInBlock;
     private boolean writesWhatItRead;
 
@@ -115,7 +124,8 @@ public final class SessionLocks {
 
     /** For a statement that keeps losing to other writers. It goes without, if its user has no more locks to spare. */
     public void lockTable(long table) {
-        var _ = takeUnasked(new Name(CatalogLock.Kind.TABLE, table, CatalogLock.Mode.EXCLUSIVE), true);
+        var _ = holds.stream().anyMatch(hold -> !hold.isUnasked() && hold.excludesOthersFrom(table))
+                || takeUnasked(new Name(CatalogLock.Kind.TABLE, table, CatalogLock.Mode.EXCLUSIVE), true);
     }
 
     /**
@@ -143,10 +153,34 @@ public final class SessionLocks {
         return true;
     }
 
-    /** A block, or whoever has a lock that another could wait for, waits in the table's queue, where a deadlock is found. */
+    /**
+     * A block, or whoever has a lock that another could wait for, waits in the table's queue, where a deadlock is found. Others
+     * spare the catalog that, until a later lock has passed them.
+     */
     public void awaitTable(long table, long sinceNanos) {
-        var _ = (!isInBlock && holds.isEmpty()) || markWrite(table, true);
-        awaitRelease(Set.of(table), sinceNanos);
+        if (isInBlock || !holds.isEmpty() || !awaitRelease(Set.of(table), sinceNanos)) {
+            awaitInQueue(table, sinceNanos);
+        }
+    }
+
+    private void awaitInQueue(long table, long sinceNanos) {
+        // PostgreSQL locks a write's target before its sources, and would have no deadlock over these.
+        releaseIf(Hold::marksRead);
+        var _ = markWrite(table, true);
+        var _ = awaitRelease(Set.of(table), sinceNanos);
+    }
+
+    /** Whether a write may read the table in this snapshot. If not, it must {@link #awaitSource}, and take another. */
+    public boolean mayRead(long table, CatalogState snapshot) {
+        return snapshot.locks().stream().noneMatch(lock -> lock.session() != session && lock.stopsReadsOf(table));
+    }
+
+    /** For a statement that has done nothing yet. It keeps its place, so that its next snapshot has no later lock on the table. */
+    public void awaitSource(long table) {
+        writes.values().removeIf(write -> write.number() >= takenBeforeStatement);
+        Name name = new Name(CatalogLock.Kind.TABLE, table, CatalogLock.Mode.READ);
+        releaseIf(hold -> hold.name().equals(name));
+        ask(name, true, true).ifPresent(granted -> holds.add(new Hold(name, granted, true, taken++, true)));
     }
 
     /**
@@ -154,20 +188,20 @@ public final class SessionLocks {
      * up its marks first, since a LOCK TABLE that has passed one of its writes may be waiting for another.
      */
     public void awaitCommit(Set<Long> tables, long sinceNanos) {
-        releaseIf(Hold::marksWrite);
-        if (holds.isEmpty()) {
-            awaitRelease(tables, sinceNanos);
+        releaseIf(Hold::isMark);
+        if (holds.isEmpty() && awaitRelease(tables, sinceNanos)) {
             return;
         }
         CatalogState state = node().catalog.local();
         tables.stream()
                 .filter(table -> isStoppedIn(state, table))
                 .findFirst()
-                .ifPresentOrElse(table -> awaitTable(table, sinceNanos), () -> awaitRelease(Set.of(), sinceNanos));
+                .ifPresentOrElse(table -> awaitInQueue(table, sinceNanos), () -> awaitRelease(Set.of(), sinceNanos));
     }
 
     /** Call before each statement that writes. */
     public void noteStatement() {
+        takenBeforeStatement = taken;
         writesWhatItRead |= statementReads;
         statementReads = false;
     }
@@ -233,7 +267,7 @@ public final class SessionLocks {
     /** Fails if another session has taken one of its locks, which had lapsed. */
     public void requireHeld() {
         for (Hold hold : holds) {
-            if (!hold.marksWrite() && !isGranted(hold.id())) {
+            if (!hold.isMark() && !isGranted(hold.id())) {
                 throw hold.endsWithTransaction()
                         ? WriteSet.conflict("its lock lapsed while its session was idle, or its node out of reach")
                         : new SqlException(
@@ -256,9 +290,12 @@ public final class SessionLocks {
         return holds.isEmpty() ? command : new Command.UnderLocks(heldIds(), command);
     }
 
-    /** The catalog knows nothing of this wait, so it cannot find a deadlock in it. */
-    private void awaitRelease(Set<Long> tables, long sinceNanos) {
+    /** The catalog knows nothing of this wait, so it cannot find a deadlock in it. False if it gives up, since a later LOCK TABLE has passed it. */
+    private boolean awaitRelease(Set<Long> tables, long sinceNanos) {
         NodeLocks all = node();
+        SeenLocks first = all.seen();
+        Supplier<List<CatalogLock>> inTheWay = () ->
+                all.seen().stoppingWrites(tables, session, all.catalog.local().clockMillis());
         boolean wasAtWork = isAtWork;
         isAtWork = false;
         workedNanos = sinceNanos;
@@ -267,14 +304,16 @@ public final class SessionLocks {
             // So that a write which this node sees no reason to stop does not spin.
             LockSupport.parkNanos(PAUSE_NANOS);
             all.await(
-                    () -> tables.stream()
-                            .noneMatch(table -> all.seen()
-                                    .stopWrite(
-                                            table, session, all.catalog.local().clockMillis())),
+                    () -> {
+                        List<CatalogLock> locks = inTheWay.get();
+                        return locks.isEmpty()
+                                || locks.stream().anyMatch(lock -> !lock.isUnasked() && !first.isGranted(lock.id()));
+                    },
                     () -> {
                         checkPatience(sinceNanos);
                         all.moveClock();
                     });
+            return inTheWay.get().isEmpty();
         } finally {
             isAtWork = wasAtWork;
         }
@@ -283,7 +322,7 @@ public final class SessionLocks {
     private List<Long> heldIds() {
         requireHeld();
         return holds.stream()
-                .filter(hold -> !hold.marksWrite() || isGranted(hold.id()))
+                .filter(hold -> !hold.isMark() || isGranted(hold.id()))
                 .map(Hold::id)
                 .distinct()
                 .toList();
@@ -297,9 +336,8 @@ public final class SessionLocks {
     }
 
     private boolean markWrite(long table, boolean waits) {
-        Name exclusive = new Name(CatalogLock.Kind.TABLE, table, CatalogLock.Mode.EXCLUSIVE);
         return holds.size() >= MOST_HELD
-                || holds.stream().anyMatch(hold -> hold.name().equals(exclusive))
+                || holds.stream().anyMatch(hold -> hold.excludesOthersFrom(table))
                 || takeUnasked(new Name(CatalogLock.Kind.TABLE, table, CatalogLock.Mode.WRITE), waits);
     }
 
@@ -345,8 +383,9 @@ public final class SessionLocks {
                 }
                 outcome.orThrow();
             }
-            if (outcome instanceof Outcome.NotSaved) {
-                // There is nothing to release, which would take as long again.
+            if (!(outcome instanceof Outcome.Saved)) {
+                // To wait for its release would take as long again.
+                all.releaseSoon(outcome instanceof Outcome.NotSaved ? List.of() : List.of(id));
                 throw unreachable();
             }
             all.add(
@@ -356,9 +395,6 @@ public final class SessionLocks {
                             || System.nanoTime() - workedNanos < IDLE_NANOS);
             boolean isHeld = false;
             try {
-                if (!(outcome instanceof Outcome.Saved)) {
-                    throw unreachable();
-                }
                 if (!isUnasked) {
                     all.catalog.read();
                 }

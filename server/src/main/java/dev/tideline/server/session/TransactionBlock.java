@@ -162,7 +162,8 @@ final class TransactionBlock {
         CatalogLock.Mode mode = switch (lock.mode()) {
             case ROW_SHARE, ROW_EXCLUSIVE, SHARE_UPDATE_EXCLUSIVE -> CatalogLock.Mode.WRITE;
             case SHARE -> CatalogLock.Mode.SHARE;
-            case SHARE_ROW_EXCLUSIVE, EXCLUSIVE, ACCESS_EXCLUSIVE -> CatalogLock.Mode.EXCLUSIVE;
+            case SHARE_ROW_EXCLUSIVE, EXCLUSIVE -> CatalogLock.Mode.EXCLUSIVE;
+            case ACCESS_EXCLUSIVE -> CatalogLock.Mode.ACCESS_EXCLUSIVE;
         };
         for (String name : lock.tables()) {
             // Whoever had the lock may have replaced the table.

@@ -334,6 +334,8 @@ final class CatalogTables {
                     case WRITE -> "RowExclusiveLock";
                     case SHARE -> "ShareLock";
                     case EXCLUSIVE -> "ExclusiveLock";
+                    case ACCESS_EXCLUSIVE -> "AccessExclusiveLock";
+                    case READ -> "AccessShareLock";
                 })
                 .with("granted", CatalogLock::isGranted)
                 .always("database", DATABASE)

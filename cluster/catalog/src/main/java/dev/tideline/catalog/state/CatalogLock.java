@@ -41,14 +41,27 @@ public record CatalogLock(
     public enum Mode {
         WRITE,
         SHARE,
-        EXCLUSIVE
+        EXCLUSIVE,
+        /** As EXCLUSIVE, and a write that only reads the table waits too. */
+        @Since(14)
+        ACCESS_EXCLUSIVE,
+        /** The place of such a write in the queue. */
+        @Since(14)
+        READ;
+
+        public boolean isExclusive() {
+            return this == EXCLUSIVE || this == ACCESS_EXCLUSIVE;
+        }
     }
 
     /** What decides whether two sessions' locks on one subject conflict. */
     record Claim(Mode mode, boolean isUnasked) {
         /** A statement that locks a table so as to win does not wait for open blocks. Their commits wait for it. */
         boolean conflictsWith(Claim other) {
-            return mode == other.mode ? mode == Mode.EXCLUSIVE : !(isUnasked && other.isUnasked);
+            if (mode == Mode.READ || other.mode == Mode.READ) {
+                return mode == Mode.ACCESS_EXCLUSIVE || other.mode == Mode.ACCESS_EXCLUSIVE;
+            }
+            return mode == other.mode ? mode.isExclusive() : !(isUnasked && other.isUnasked);
         }
     }
 
@@ -56,7 +69,12 @@ public record CatalogLock(
 
     /** Whether it keeps another session from committing rows of the table. */
     public boolean stopsWritesTo(long table) {
-        return isGranted && kind == Kind.TABLE && key == table && mode != Mode.WRITE;
+        return isGranted && kind == Kind.TABLE && key == table && (mode == Mode.SHARE || mode.isExclusive());
+    }
+
+    /** Whether it keeps another session's writes from reading the table. */
+    public boolean stopsReadsOf(long table) {
+        return stopsWritesTo(table) && mode == Mode.ACCESS_EXCLUSIVE;
     }
 
     Subject subject() {

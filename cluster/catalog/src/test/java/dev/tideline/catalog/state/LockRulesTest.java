@@ -31,7 +31,7 @@ class LockRulesTest {
                         random.nextInt(8),
                         Kind.TABLE,
                         random.nextInt(3),
-                        List.of(Mode.values()).get(random.nextInt(3)),
+                        List.of(Mode.values()).get(random.nextInt(Mode.values().length)),
                         1,
                         random.nextInt(4) == 0);
                 boolean waits = random.nextInt(4) > 0;

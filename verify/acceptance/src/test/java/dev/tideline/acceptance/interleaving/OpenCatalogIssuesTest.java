@@ -82,7 +82,6 @@ class OpenCatalogIssuesTest {
     }
 
     @Test
-    @KnownIssue(name = "write-passes-a-lock-on-its-source", failsWith = "the write beside the lock")
     void aWriteWaitsForALockOnATableThatItReads() throws SQLException {
         CLUSTER.execute(0, "CREATE TABLE source AS SELECT 1 AS n; CREATE TABLE target (n int)");
         try (Connection holder = CLUSTER.connect(0);

@@ -122,6 +122,89 @@ class WriteDoorTest {
     }
 
     @Test
+    void everyWriteWaitsForALockOnWhatItReads() throws Exception {
+        ok(one, """
+                CREATE TABLE rates AS SELECT 0 AS n; CREATE TABLE quotes (id int PRIMARY KEY, n int);
+                INSERT INTO quotes VALUES (1, 0); CREATE VIEW shown_rates AS TABLE rates;
+                CREATE FUNCTION rate() RETURNS int LANGUAGE sql STABLE AS 'SELECT max(n) FROM rates';
+                CREATE MATERIALIZED VIEW kept_rates AS SELECT n FROM rates ORDER BY n LIMIT 1""");
+        List<String> writes = List.of(
+                "DELETE FROM quotes; INSERT INTO quotes SELECT 1, n FROM rates",
+                "INSERT INTO quotes VALUES (1, rate()) ON CONFLICT (id) DO UPDATE SET n = excluded.n",
+                "UPDATE quotes SET n = (TABLE shown_rates)",
+                "MERGE INTO quotes USING rates r ON true WHEN MATCHED THEN UPDATE SET n = r.n",
+                "CREATE TEMP TABLE copied AS TABLE rates; UPDATE quotes SET n = (TABLE copied); DROP TABLE copied",
+                "REFRESH MATERIALIZED VIEW kept_rates; UPDATE quotes SET n = (TABLE kept_rates)");
+        for (String write : writes) {
+            for (String form : List.of("%s", "BEGIN; %s; COMMIT")) {
+                ok(one, "BEGIN; LOCK rates; UPDATE rates SET n = n + 1");
+                other.post('Q', form.formatted(write) + "\0");
+                awaitAWaiter();
+                ok(one, "COMMIT");
+                assertThat(other.awaitReady()).as(write).doesNotContain("error");
+                assertThat(cluster.query(0, "SELECT n FROM quotes")).as(write).isEqualTo(cluster.query(0, "TABLE rates"));
+            }
+        }
+        assertThat(cluster.query(0, "SELECT 1 FROM pg_locks WHERE mode = 'AccessShareLock'"))
+                .isEmpty();
+    }
+
+    @Test
+    void aWriteReadsTheTableThatALocksHolderHasPutInPlace() throws Exception {
+        ok(one, "CREATE TABLE feed AS SELECT 1 AS n; CREATE TABLE fed (n int)");
+        ok(one, "BEGIN; LOCK feed; DROP TABLE feed; CREATE TABLE feed AS SELECT 2 AS later");
+        other.post('Q', "BEGIN; INSERT INTO fed VALUES (1); INSERT INTO fed SELECT later FROM feed; COMMIT\0");
+        awaitAWaiter();
+        ok(one, "COMMIT");
+        assertThat(other.awaitReady()).doesNotContain("error");
+        assertThat(cluster.query(0, "TABLE fed ORDER BY 1")).containsExactly("1", "2");
+    }
+
+    @Test
+    void onlyTheStrongestLockHoldsUpOnlyAWritesReads() throws Exception {
+        String copy = "INSERT INTO echoes TABLE sounds";
+        ok(one, "CREATE TABLE sounds AS SELECT 1 AS n; CREATE TABLE echoes (n int)");
+        ok(other, "SELECT pg_advisory_lock(61)");
+        ok(one, "BEGIN; LOCK sounds IN EXCLUSIVE MODE");
+        ok(other, copy);
+        ok(one, "LOCK sounds; " + copy);
+        ok(other, "TABLE sounds; CREATE VIEW heard AS TABLE sounds");
+        ok(other, "BEGIN ISOLATION LEVEL REPEATABLE READ; " + copy + "; COMMIT");
+
+        one.post('Q', "SELECT pg_advisory_xact_lock(61)\0");
+        awaitAWaiter();
+        assertThat(other.query(copy)).isEqualTo("error 40P01, I");
+        ok(other, "SELECT pg_advisory_unlock(61)");
+        assertThat(one.awaitReady()).doesNotContain("error");
+        ok(one, "COMMIT");
+    }
+
+    @Test
+    void locksThatFollowEachOtherLetALoneWriteIn() throws Exception {
+        String insert = "INSERT INTO turns VALUES (1)";
+        ok(one, "CREATE TABLE turns (n int)");
+        ok(one, "BEGIN; LOCK turns");
+        try (WireSession writer = new WireSession(cluster.url(0))) {
+            start(writer, insert);
+            // The table is never free, since each asks before the other ends.
+            for (int turn = 0; cluster.query(0, "TABLE turns").isEmpty(); turn++) {
+                assertThat(turn).as("the locks that have passed it").isLessThan(300);
+                WireSession next = turn % 2 == 0 ? other : one;
+                next.post('Q', "BEGIN; LOCK turns\0");
+                while (cluster.query(0, "SELECT 1 FROM pg_locks WHERE NOT granted AND mode <> 'RowExclusiveLock'")
+                        .isEmpty()) {
+                    LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+                }
+                ok(turn % 2 == 0 ? one : other, "COMMIT");
+                assertThat(next.awaitReady()).doesNotContain("error");
+            }
+            assertThat(writer.awaitReady()).isEqualTo("INSERT 0 1, I");
+        }
+        one.query("ROLLBACK");
+        other.query("ROLLBACK");
+    }
+
+    @Test
     void aLockWaitsForAnOpenWriteOrElseThatIsRefused() throws Exception {
         String ifAbsent = "INSERT INTO invoices SELECT %d WHERE NOT EXISTS (SELECT 1 FROM invoices WHERE id = %1$d)";
         ok(one, "CREATE TABLE invoices (id int)");
