@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,25 +19,17 @@ enum DiskFault {
     DEAD {
         @Override
         AutoCloseable strike(Path folder) throws IOException {
-            Path away = awayFrom(folder);
-            Files.move(folder, away);
-            Files.createFile(folder);
-            return () -> {
-                Files.delete(folder);
-                Files.move(away, folder);
-            };
+            return replaceByAFile(folder);
         }
     },
     /** Its segments can be read, but neither a new one nor the probe can be written. */
     READ_ONLY {
         @Override
         AutoCloseable strike(Path folder) throws IOException {
-            Path scratch = folder.resolve("scratch");
-            Files.deleteIfExists(scratch);
-            Files.createFile(scratch);
+            AutoCloseable scratch = replaceByAFile(Files.createDirectories(folder.resolve("scratch")));
             link(folder.resolve("probe"), folder);
             return () -> {
-                Files.delete(scratch);
+                scratch.close();
                 Files.delete(folder.resolve("probe"));
             };
         }
@@ -68,20 +61,39 @@ enum DiskFault {
         return folder.resolveSibling(folder.getFileName() + "-away");
     }
 
+    /** In one step, and so is the cure: a node that found no folder would make a new one. */
+    private static AutoCloseable replaceByAFile(Path folder) throws IOException {
+        Path away = Files.createFile(awayFrom(folder));
+        assertThat(Names.exchange(folder, away)).isTrue();
+        return () -> {
+            assertThat(Names.exchange(folder, away)).isTrue();
+            Files.delete(away);
+        };
+    }
+
     /** Swaps a file for a pipe, which blocks whoever opens it. The cure puts it back, unless it has been replaced. */
     static AutoCloseable hang(Path file) throws IOException, InterruptedException {
         Path workshop = Files.createTempDirectory(file.resolve("../../..").normalize(), "hung");
         Path pipe = workshop.resolve("pipe");
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
                 .isZero();
-        Path original = Files.copy(file, workshop.resolve("original"));
-        Files.move(Files.createLink(workshop.resolve("link"), pipe), file, ATOMIC_MOVE);
+        Path original = Files.createLink(workshop.resolve("original"), pipe);
+        // The balancer may have moved it since it was listed.
+        boolean isHung = Names.exchange(file, original);
         return () -> {
-            if (Files.exists(file) && Files.isSameFile(file, pipe)) {
-                Files.move(original, file, ATOMIC_MOVE);
+            if (isHung && isStill(file, pipe)) {
+                Names.exchange(file, original);
             }
             new RandomAccessFile(pipe.toFile(), "rw").close();
         };
+    }
+
+    private static boolean isStill(Path file, Path pipe) throws IOException {
+        try {
+            return Files.isSameFile(file, pipe);
+        } catch (NoSuchFileException _) {
+            return false;
+        }
     }
 
     static void link(Path file, Path target) throws IOException {
