@@ -23,9 +23,7 @@ import dev.tideline.server.session.Database.Standing;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.StandIn;
-import dev.tideline.server.system.Ports;
 import dev.tideline.storage.Storage;
-import dev.tideline.transport.Address;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Lane;
 import dev.tideline.transport.ShortTurns;
@@ -103,8 +101,12 @@ public final class Handover {
                 guarded(this::watchPace);
             }
         });
+        // On a busy machine this takes many seconds, for which the ticks must not wait.
+        Thread.ofPlatform()
+                .name("handover-warm-up")
+                .daemon()
+                .start(() -> guarded(() -> new HandoverWarmUp(node).run()));
         Thread.ofPlatform().name("handover").daemon().start(() -> {
-            guarded(() -> new HandoverWarmUp(node).run());
             while (true) {
                 LockSupport.parkNanos(TICK_NANOS);
                 guarded(this::tick);
@@ -192,10 +194,8 @@ public final class Handover {
                 .toList();
         node.helpers().noteCutOff(health.isCutOff(node.self()));
         // Its clients may reach those that it cannot.
-        others = node.helpers().chooseFrom(withinReach.isEmpty() ? ring : withinReach).stream()
-                .map(members::get)
-                .map(member -> new Address(member.host(), member.port() - Ports.TRANSPORT_OFFSET).toString())
-                .toList();
+        List<Integer> chosen = node.helpers().chooseFrom(withinReach.isEmpty() ? ring : withinReach);
+        others = Refuges.of(node.self(), chosen, members);
         List<Integer> voters = node.catalog().local().voters();
         isCutOff = health.isCutOff(node.self())
                 || 2 * voters.stream().filter(node.catalog()::isUp).count() <= voters.size();
