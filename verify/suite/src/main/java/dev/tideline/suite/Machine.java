@@ -41,6 +41,17 @@ final class Machine {
         return task;
     }
 
+    /** Until its cores are free. It reserves nothing. */
+    void awaitRoom(Weight weight) throws InterruptedException {
+        int wanted = Math.min(weight.cores(), cores);
+        freeCores.acquire(wanted);
+        freeCores.release(wanted);
+    }
+
+    boolean isOverHalfReserved() {
+        return 2 * freeCores.availablePermits() < cores;
+    }
+
     int cores() {
         return cores;
     }

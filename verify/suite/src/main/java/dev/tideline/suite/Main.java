@@ -55,7 +55,8 @@ public final class Main {
                         .reversed())
                 .toList();
 
-        List<Outcome> outcomes = new Schedule(Processors.allowed(), machine, weights).run(queue, (test, processors) -> {
+        var schedule = new Schedule(Processors.allowed(), machine, weights, Crowding::measure);
+        List<Outcome> outcomes = schedule.run(queue, (test, processors) -> {
             Outcome outcome = launcher.run(test, weights.of(test), processors);
             System.out.println(Report.progress(outcome));
             return outcome;

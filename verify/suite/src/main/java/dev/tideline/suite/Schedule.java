@@ -11,11 +11,20 @@ import java.util.stream.Stream;
 
 /**
  * Decides when each class runs, and on which processors. Those that judge time get processors that nothing else uses,
- * out of a few that are set aside until the last of them has ended. The others share the rest.
+ * out of a few that are set aside until the last of them has ended. The others share the rest. Nothing enforces what those
+ * reserve, so none starts while the machine is crowded.
  */
 final class Schedule {
     private static final int MAX_CORES_SET_ASIDE = 10;
     private static final int MAX_GIGABYTES_SET_ASIDE = 12;
+
+    /** Threads for each processor. Over one, so that none idles. */
+    private static final double MOST_CROWDING = 1.25;
+
+    /** As {@link Crowding#measure}. */
+    interface Gauge {
+        double read() throws InterruptedException;
+    }
 
     interface Runner<T> {
         T run(TestClass test, List<Integer> processors) throws Exception;
@@ -24,12 +33,14 @@ final class Schedule {
     private final List<Integer> processors;
     private final Machine machine;
     private final Weights weights;
+    private final Gauge crowding;
     private volatile List<Integer> shared;
 
-    Schedule(List<Integer> processors, Machine machine, Weights weights) {
+    Schedule(List<Integer> processors, Machine machine, Weights weights, Gauge crowding) {
         this.processors = processors;
         this.machine = machine;
         this.weights = weights;
+        this.crowding = crowding;
         shared = processors;
     }
 
@@ -38,11 +49,21 @@ final class Schedule {
         List<Future<T>> started = new ArrayList<>();
         for (TestClass test : queue) {
             if (!isTimed(test)) {
+                machine.awaitRoom(weights.of(test));
+                awaitCalm();
                 started.add(machine.start(weights.of(test), () -> runner.run(test, shared)));
             }
         }
         return Stream.concat(Machine.awaitAll(started).stream(), timed.get().stream())
                 .toList();
+    }
+
+    /** Half of the cores are always given out, so other programs' load cannot stop the suite. */
+    private void awaitCalm() throws InterruptedException {
+        boolean isCrowded = true;
+        while (isCrowded && machine.isOverHalfReserved()) {
+            isCrowded = crowding.read() > MOST_CROWDING;
+        }
     }
 
     private boolean isTimed(TestClass test) {

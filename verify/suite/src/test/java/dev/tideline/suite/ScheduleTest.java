@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,7 +30,8 @@ class ScheduleTest {
                         n % 20 == 1 ? "large" : n % 7 == 0 ? "small" : "plain", "Test" + n, Optional.empty()))
                 .toList();
         Map<TestClass, List<Integer>> running = new ConcurrentHashMap<>();
-        var schedule = new Schedule(IntStream.range(5, 5 + cores).boxed().toList(), new Machine(cores, 64), WEIGHTS);
+        var schedule =
+                new Schedule(IntStream.range(5, 5 + cores).boxed().toList(), new Machine(cores, 64), WEIGHTS, () -> 0);
 
         List<TestClass> ran = schedule.run(queue, (test, processors) -> {
             running.put(test, processors);
@@ -49,5 +52,32 @@ class ScheduleTest {
         });
 
         assertThat(ran).containsExactlyInAnyOrderElementsOf(queue);
+    }
+
+    @Test
+    void aCrowdedMachineRunsEveryClassOnLittleOverHalfOfItsCores() throws Exception {
+        List<TestClass> queue = IntStream.range(0, 60)
+                .mapToObj(n -> new TestClass("plain", "Test" + n, Optional.empty()))
+                .toList();
+        var running = new AtomicInteger();
+        var schedule = new Schedule(IntStream.range(0, 32).boxed().toList(), new Machine(32, 64), WEIGHTS, () -> {
+            Thread.sleep(1);
+            return 3;
+        });
+
+        List<Integer> atOnce = schedule.run(queue, (_, _) -> {
+            int count = running.incrementAndGet();
+            Thread.sleep(50);
+            running.decrementAndGet();
+            return count;
+        });
+
+        assertThat(atOnce).hasSize(60).allMatch(count -> count <= 9);
+    }
+
+    @Test
+    void crowdingIsRunnableThreadsForEachProcessor() {
+        assertThat(Crowding.of(List.of("cpu  9 9", "cpu0 4 4", "cpu1 5 5", "procs_running 5", "procs_blocked 7")))
+                .isEqualTo(2.5);
     }
 }
