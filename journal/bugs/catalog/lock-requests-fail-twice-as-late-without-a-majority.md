@@ -15,3 +15,11 @@ In short: a request that was never saved was released all the same, through a se
 **Cost.** None.
 
 **Test.** `CommandGateTest.aRequestThatWasNotSavedIsNotReleased`.
+
+## The wait at the gate
+Those at the gate still sat out another's timeout and then their own. And the gate opened for all of them at once, just when the catalog could least bear it.
+
+Now the gate never opens. If a command gets no answer, and no other of its gate has had one meanwhile, whoever has waited for half of its time fails with it. Later ones get their own try, so none waits for more than about one and a half timeouts.
+A request in doubt is released in the background, and its client waits a second for that.
+
+`CommandGateTest` has each of these. They replace its test that the gate opens.

@@ -30,7 +30,7 @@ The lock that a losing statement takes by itself does not wait for these, or two
 ## Costs
 - One more entry in the log for each table that a block corrects, and a second if it rolls back. Such a block's commit shares no entry with others. One client's `BEGIN; UPDATE; COMMIT` ran 23 times a second, down from 30, on five nodes that shared four busy cores, in one run.
 - The first `LOCK TABLE` in an hour that writes can fail a block that is only inserting.
-- A write still does not wait for a lock on a table that it only reads, as it would for PostgreSQL's `ACCESS EXCLUSIVE`.
+- A write did not wait for a lock on a table that it only reads. [Now it does](../../bugs/writes/write-passes-a-lock-on-its-source.md).
 
 ## A wrong guess
 We first counted grants of locks, and not commits under them. A block that writes and then locks would have conflicted with itself, and a migration that changes no row would have failed every writer.

@@ -98,7 +98,11 @@ final class StatementNames implements Namespace {
     }
 
     private StatementNames(
-            Viewer viewer, Optional<StatementNames> present, PastTables past, Consumer<String> onRelation, Consumer<CatalogObject> onRead) {
+            Viewer viewer,
+            Optional<StatementNames> present,
+            PastTables past,
+            Consumer<String> onRelation,
+            Consumer<CatalogObject> onRead) {
         this.onRelation = onRelation;
         this.onRead = onRead;
         this.present = present.orElse(this);
@@ -212,7 +216,8 @@ final class StatementNames implements Namespace {
     @Override
     public Namespace asOf(PastPoint point) {
         return past.at(point, state -> {
-            StatementNames then = new StatementNames(viewer.asOf(state), Optional.of(present), past, onRelation, _ -> {});
+            StatementNames then =
+                    new StatementNames(viewer.asOf(state), Optional.of(present), past, onRelation, _ -> {});
             earlier.add(then);
             return written -> {
                 then.viewer

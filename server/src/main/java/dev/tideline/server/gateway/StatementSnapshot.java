@@ -125,7 +125,8 @@ final class StatementSnapshot implements AutoCloseable {
                 caller.settings()::all);
         this.latest = Optional.ofNullable(committed)
                 .map(old -> new LatestGrants(old.directory(), catalog.local().directory(), catalog.recentDrops()));
-        this.names = new StatementNames(latest.map(viewer::limitedBy).orElse(viewer), past, trace::addTable, this::noteRead);
+        this.names =
+                new StatementNames(latest.map(viewer::limitedBy).orElse(viewer), past, trace::addTable, this::noteRead);
         this.settings = caller.settings();
         this.timeZone = caller.settings().timeZone();
     }
@@ -161,14 +162,18 @@ final class StatementSnapshot implements AutoCloseable {
         names = new StatementNames(
                 names.viewer().of(Account.named(Grantees.name(user, state().users()), user, catalog)),
                 past,
-                trace::addTable, this::noteRead);
+                trace::addTable,
+                this::noteRead);
     }
 
     /** From here on, the commit checks again each name that the statement looks up, and each privilege that it requires. */
     void recordLookups() {
         unrecorded = names;
         names = new StatementNames(
-                names.viewer().heardBy(new LookupListener(this::record, changes::expect)), past, trace::addTable, this::noteRead);
+                names.viewer().heardBy(new LookupListener(this::record, changes::expect)),
+                past,
+                trace::addTable,
+                this::noteRead);
     }
 
     /**

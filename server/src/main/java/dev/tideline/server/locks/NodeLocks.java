@@ -31,8 +31,9 @@ public final class NodeLocks {
     final Catalog catalog;
 
     /** By the lock's key, so that a crowd for one lock seldom delays a request for another. */
-    private final List<CommandGate> requests =
-            Stream.generate(() -> new CommandGate(System::nanoTime)).limit(GATES).toList();
+    private final List<CommandGate> requests = Stream.generate(() -> new CommandGate(System::nanoTime))
+            .limit(GATES)
+            .toList();
 
     private final CommandGate releases = new CommandGate(System::nanoTime);
     private final Map<Thread, BooleanSupplier> sleepers = new ConcurrentHashMap<>();

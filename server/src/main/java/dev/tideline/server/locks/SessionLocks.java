@@ -46,7 +46,9 @@ public final class SessionLocks {
         }
 
         boolean excludesOthersFrom(long table) {
-            return name.kind() == CatalogLock.Kind.TABLE && name.key() == table && name.mode().isExclusive();
+            return name.kind() == CatalogLock.Kind.TABLE
+                    && name.key() == table
+                    && name.mode().isExclusive();
         }
 
         boolean marksRead() {

@@ -142,7 +142,9 @@ class WriteDoorTest {
                 awaitAWaiter();
                 ok(one, "COMMIT");
                 assertThat(other.awaitReady()).as(write).doesNotContain("error");
-                assertThat(cluster.query(0, "SELECT n FROM quotes")).as(write).isEqualTo(cluster.query(0, "TABLE rates"));
+                assertThat(cluster.query(0, "SELECT n FROM quotes"))
+                        .as(write)
+                        .isEqualTo(cluster.query(0, "TABLE rates"));
             }
         }
         assertThat(cluster.query(0, "SELECT 1 FROM pg_locks WHERE mode = 'AccessShareLock'"))
