@@ -1,5 +1,6 @@
 package dev.tideline.catalog;
 
+import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.RecentInsertions;
 import dev.tideline.catalog.liveness.ClusterHealth;
@@ -47,6 +48,16 @@ public interface Catalog {
      */
     default CatalogState readDefinitions() {
         return read();
+    }
+
+    /** The same promise for users alone, for which a slow node need apply nothing. */
+    default Users readUsers() {
+        return readDefinitions().users();
+    }
+
+    /** At once. They are no older than those of {@link #local}, or of any earlier {@link #readUsers}. */
+    default Users users() {
+        return local().users();
     }
 
     /**

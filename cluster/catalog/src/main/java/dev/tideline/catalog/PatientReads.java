@@ -1,5 +1,7 @@
 package dev.tideline.catalog;
 
+import dev.tideline.catalog.copy.LatestUsers;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -53,6 +55,9 @@ record PatientReads(
 
     /** Just after a commit, for which this node had seen that version. */
     CatalogState tryReadAfterCommit(long basis) throws InterruptedException {
+        if (isSlow() && sharedReads.confirmCopy(DEFINITIONS_PATIENCE) instanceof CatalogState held && copy.mayShow(held)) {
+            return held;
+        }
         return tree.get().isFar(self) ? tryReadUnhurried() : tryRead(reads.readBringing(basis), READ_PATIENCE);
     }
 
@@ -67,14 +72,25 @@ record PatientReads(
         });
     }
 
-    private interface Attempt {
-        CatalogState read() throws InterruptedException;
+    Users readUsers(LatestUsers latest) {
+        return orFail(() -> isSlow() && copy.fork() == null && latest.refresh()
+                ? latest.get()
+                : read(READ_PATIENCE).users());
     }
 
-    private CatalogState orFail(Attempt attempt) {
+    private boolean isSlow() {
+        return liveness.health().isSlow(self);
+    }
+
+    private interface Attempt<T> {
+        T read() throws InterruptedException;
+    }
+
+    private <T> T orFail(Attempt<T> attempt) {
         try {
-            if (attempt.read() instanceof CatalogState state) {
-                return state;
+            T read = attempt.read();
+            if (read != null) {
+                return read;
             }
             throw new SqlException(SqlState.UNREACHABLE, unreachable());
         } catch (InterruptedException e) {
@@ -109,8 +125,7 @@ record PatientReads(
     /** A slow node may take long to apply what the voters have, which is no reason to say that it cannot reach them. */
     private boolean isOnlyBehind() {
         List<Integer> voters = tree.get().voters();
-        return liveness.health().isSlow(self)
-                && 2 * voters.stream().filter(liveness::isWell).count() > voters.size();
+        return isSlow() && 2 * voters.stream().filter(liveness::isWell).count() > voters.size();
     }
 
     /**

@@ -1,5 +1,7 @@
 package dev.tideline.catalog;
 
+import dev.tideline.catalog.copy.LatestUsers;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -82,6 +84,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private final CatchUp catchUp;
     private final QuorumReads reads;
     private final PatientReads fresh;
+    private final LatestUsers users;
     private final Spread spread;
     private final Liveness liveness;
     private final Voter voter;
@@ -141,9 +144,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.cutLogEvery());
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, founders);
-        reads.spare(this::isSlow);
+        // A slow node that has missed its pings is called down, and no longer slow.
+        reads.spare(node -> isSlow(node) || !isUp(node), liveness::isWell);
         var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isWell);
         fresh = new PatientReads(self(), copy, reads, sharedReads, this::tree, liveness, transport.lag(), () -> closed);
+        users = new LatestUsers(transport, copy, reads, liveness::isWell);
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
         spread.passOverAllBut(liveness::isWell);
         proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
@@ -337,6 +342,16 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     @Override
     public CatalogState readDefinitions() {
         return isSlow(self()) ? fresh.readDefinitions() : read();
+    }
+
+    @Override
+    public Users readUsers() {
+        return fresh.readUsers(users);
+    }
+
+    @Override
+    public Users users() {
+        return users.get();
     }
 
     @Override

@@ -90,8 +90,9 @@ final class Submission {
         }
         Entry last = entries.getLast();
         basis = copy.version();
-        // An upload that nobody has heard of is aborted soon after, so one may be left in doubt.
-        if (command instanceof Command.BeginUpload) {
+        // An upload that nobody has heard of is aborted soon after, so one may be left in doubt. So may a
+        // withdrawal, whose caller cancels it only once it knows the member's fate.
+        if (command instanceof Command.BeginUpload || command instanceof Command.Withdraw) {
             return conclude(last, proposals.commit(last, patience), needsRacks);
         }
         Fate fate = proposals.commit(last, patience, this::stopIfThereIsTime);

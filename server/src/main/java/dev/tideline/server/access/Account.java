@@ -1,5 +1,6 @@
 package dev.tideline.server.access;
 
+import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Grantees;
@@ -52,8 +53,8 @@ public final class Account {
         if (role.equals(login.name)) {
             return login;
         }
-        long found = Grantees.find(role, catalog.local().users())
-                .or(() -> Grantees.find(role, catalog.read().users()))
+        long found = Grantees.find(role, catalog.users())
+                .or(() -> Grantees.find(role, catalog.readUsers()))
                 .filter(grantee -> grantee != Grantees.PUBLIC)
                 .orElse(NOBODY);
         return new Account(role, found, catalog, login, address);
@@ -106,24 +107,26 @@ public final class Account {
         return id == Grantees.BUILT_IN && login == this;
     }
 
-    /** By this node's copy of the catalog, which is as new as any snapshot that the node has taken. */
+    /** By the users as this node knows them, which are as new as any snapshot that the node has taken. */
     public boolean has(Role role) {
         if (isBuiltIn()) {
             return true;
         }
-        Directory directory = catalog.local().directory();
-        return directory.permissionsOf(id).has(role)
-                && (login == this || directory.permissionsOf(login.id).actsAs(id));
+        Users users = catalog.users();
+        return Grantees.belongsTo(id, Grantees.of(role), users)
+                && (login == this
+                        || Grantees.belongsTo(login.id, id, users)
+                        || Grantees.belongsTo(login.id, Grantees.of(Role.ADMIN), users));
     }
 
-    /** By this node's copy of the catalog, which a stored user's login has just brought up to date. */
+    /** By the users as this node knows them, which a stored user's login has just brought up to date. */
     public Map<String, String> defaultSettings() {
-        return catalog == null ? Map.of() : catalog.local().users().defaultsOf(id);
+        return catalog == null ? Map.of() : catalog.users().defaultsOf(id);
     }
 
     /** The timeout that holds when its session has asked for this one. Zero is none. */
     public Duration timeoutFor(Duration asked) {
-        Duration most = isBuiltIn() ? Duration.ZERO : catalog.local().users().longestStatement(id);
+        Duration most = isBuiltIn() ? Duration.ZERO : catalog.users().longestStatement(id);
         return most.isZero() || (asked.isPositive() && asked.compareTo(most) < 0) ? asked : most;
     }
 

@@ -164,7 +164,7 @@ public final class Backends {
         if (account.isBuiltIn()) {
             return;
         }
-        Users users = catalog.local().users();
+        Users users = catalog.users();
         List<Limit> limits = users.limitsOver(Limit.Kind.CONNECTIONS, account.id());
         if (limits.isEmpty() || account.has(Role.ADMIN)) {
             return;
@@ -207,7 +207,7 @@ public final class Backends {
     }
 
     private List<Backend> answer(Inquiry inquiry) {
-        Set<Long> sharing = catalog.local().users().within(inquiry.sharing());
+        Set<Long> sharing = catalog.users().within(inquiry.sharing());
         List<Open> found = (inquiry.pid() == 0 ? open.values().stream() : Stream.ofNullable(open.get(inquiry.pid())))
                 .filter(connection -> connection.isSession() || !inquiry.isForLimits())
                 .filter(connection -> inquiry.byAdmin()

@@ -50,7 +50,7 @@ final class DirectoryLogins {
 
     /** Empty if the name or the password is wrong. */
     Optional<Account> logIn(String written, String password) {
-        Users users = catalog.local().users();
+        Users users = catalog.users();
         // Lowered by itself, this letter would become two.
         String name = written.replace('İ', 'i').toLowerCase(Locale.ROOT);
         CompanyDirectory directory = users.directory().orElse(null);

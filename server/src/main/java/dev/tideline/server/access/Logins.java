@@ -110,7 +110,7 @@ public final class Logins {
         return catalog == null
                 ? Optional.empty()
                 : Stream.of(name, name.toLowerCase(Locale.ROOT))
-                        .flatMap(each -> catalog.local().users().find(each).stream())
+                        .flatMap(each -> catalog.users().find(each).stream())
                         .findFirst()
                         .map(user -> new Account(user.name(), user.id(), catalog));
     }
@@ -139,8 +139,7 @@ public final class Logins {
         // In any case it is the same name, and must get no more guesses.
         attempt(name.toLowerCase(Locale.ROOT), from, port, () -> {
             found.set((isRepeated ? directory.logInAgain(name, password) : directory.logIn(name, password))
-                    .filter(account -> catalog.local()
-                            .users()
+                    .filter(account -> catalog.users()
                             .find(account.name())
                             .filter(user -> user.attributes().isValidAt(Instant.now()))
                             .isPresent()));
@@ -152,8 +151,7 @@ public final class Logins {
     /** Call once the password has proved right, so that only its holder learns this. */
     public Account admitted(Account account) {
         if (!account.isBuiltIn()
-                && catalog.local()
-                        .users()
+                && catalog.users()
                         .find(account.name())
                         .filter(user -> !user.attributes().mayLogIn())
                         .isPresent()) {
@@ -163,9 +161,9 @@ public final class Logins {
         return account;
     }
 
-    /** By this node's copy of the catalog, which a stored user's login has just brought up to date. */
+    /** By the users as this node knows them, which a stored user's login has just brought up to date. */
     public long signOuts(Account account) {
-        return catalog == null ? 0 : catalog.local().users().signOuts().getOrDefault(account.id(), 0L);
+        return catalog == null ? 0 : catalog.users().signOuts().getOrDefault(account.id(), 0L);
     }
 
     /** On every node, and in every browser. */
@@ -191,7 +189,7 @@ public final class Logins {
 
     private Challenge stored(String name, InetAddress from) {
         requireCatalog();
-        Users users = catalog.readDefinitions().users();
+        Users users = catalog.readUsers();
         // For real names too, so that the work tells nothing.
         Verifier decoy = Verifier.decoy(name, users.decoyKey().orElseGet(this::agreeOnDecoyKey));
         return users.find(name)
@@ -208,8 +206,11 @@ public final class Logins {
                 && (keys.credentials().isPresent() || from.isLoopbackAddress());
     }
 
-    /** A catalog that takes no writes must not keep users out, so this node's own key serves until it does. */
+    /** A catalog that takes no writes must not keep users out, nor a slow node, so this node's own key serves meanwhile. */
     private String agreeOnDecoyKey() {
+        if (catalog.isSlow(catalog.self())) {
+            return ownDecoyKey;
+        }
         try {
             catalog.submit(new Command.ChangeUsers(new Users.OfferDecoyKey(ownDecoyKey)))
                     .orThrow();
@@ -218,6 +219,6 @@ public final class Logins {
                     "The next login will try again to save a key for the salts of unknown users: {}",
                     failure.getMessage());
         }
-        return catalog.local().users().decoyKey().orElse(ownDecoyKey);
+        return catalog.users().decoyKey().orElse(ownDecoyKey);
     }
 }

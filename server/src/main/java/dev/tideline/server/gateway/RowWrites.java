@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.server.session.Interruption;
 import dev.tideline.catalog.state.IdentityColumn;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -281,7 +282,8 @@ final class RowWrites {
 
     private static InputStream data(int columns, boolean binary, WriteStatement write) {
         Caller caller = write.caller();
-        return caller.client().copyIn(columns, binary, caller.interruption());
+        Interruption interruption = caller.interruption();
+        return interruption.departure().keeping(caller.client().copyIn(columns, binary, interruption));
     }
 
     /** For a table that the statement has just made. */

@@ -136,9 +136,12 @@ final class GuestSession implements Guest, Client {
 
     private boolean awaitLeaveToCommit(Session session) {
         if (!isPrepared) {
-            // Only the client's own session can take a set_config.
+            // Only the client's own session can take a set_config, or keep a temporary table.
             if (!hasGatewaysSettings(session)) {
                 throw new SqlException(SqlState.UNREACHABLE, "The statement has changed a setting.");
+            }
+            if (session.settings().temporarySchema().name().isPresent()) {
+                throw new SqlException(SqlState.UNREACHABLE, "The statement has made a temporary table.");
             }
             isPrepared = true;
             send(new RunPrepared());

@@ -1,5 +1,6 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.sql.ObjectStatement;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
@@ -45,8 +46,6 @@ import org.jspecify.annotations.Nullable;
  * thread drives it.
  */
 final class PassedStatement implements StandIn {
-    static final int MAX_COPY_BYTES = 1 << 20;
-
     /** Any two may have failed. */
     private static final int MAX_HELPERS_ASKED = 3;
 
@@ -65,6 +64,7 @@ final class PassedStatement implements StandIn {
     private byte[] copied = new byte[0];
 
     private @Nullable InputStream uncopied;
+    private boolean hasCopied;
 
     PassedStatement(HandoverNode node, RemoteRuns runs, Caller caller) {
         this.node = node;
@@ -90,16 +90,33 @@ final class PassedStatement implements StandIn {
     }
 
     @Override
+    public boolean takesOver(Request request, long ageNanos) {
+        return canRunElsewhere(request.statement())
+                && MovePolicy.leavesSlowNode(node.pace().slowForNanos(), ageNanos)
+                && node.helpers().hasAny(tried)
+                && portable(request).isPresent();
+    }
+
+    private static boolean canRunElsewhere(Statement statement) {
+        return switch (statement) {
+            case Statement.CopyFrom _, Statement.CreateTableAs _ -> true;
+            case Statement.MayReturn write -> !write.returnsRows();
+            // That of a setval has the text of its query.
+            case Statement.ChangeObjects(ObjectStatement.SetSequence _) -> false;
+            default -> statement instanceof Statement.Defines;
+        };
+    }
+
+    @Override
     public String write(Request request, BooleanSupplier alone, Instant now, Here here) throws IOException {
         // Whether a COPY is alone is known only after its data.
-        boolean mayPass = request.statement() instanceof Statement.CopyFrom
-                || (request.statement() instanceof Statement.MayReturn write
-                        && !write.returnsRows()
-                        && alone.getAsBoolean());
+        boolean mayPass = canRunElsewhere(request.statement())
+                && (request.statement() instanceof Statement.CopyFrom || alone.getAsBoolean());
         PortableStatement statement = mayPass ? portable(request).orElse(null) : null;
         if (statement == null) {
             return here.write(request);
         }
+        uncopied = request.data().orElse(null);
         long bytes = request.statement() instanceof Statement.CopyFrom ? MAX_COPY_BYTES : 0;
         try {
             boolean hasRoom = node.spareBytes().addAndGet(-bytes) >= 0 || bytes == 0;
@@ -169,6 +186,9 @@ final class PassedStatement implements StandIn {
     private boolean sendsData(RemoteRun run, RunWantsData wanted, BooleanSupplier alone) throws IOException {
         if (uncopied == null) {
             uncopied = caller.client().copyIn(wanted.columns(), wanted.binary(), caller.interruption());
+        }
+        if (!hasCopied) {
+            hasCopied = true;
             copied = uncopied.readNBytes(MAX_COPY_BYTES);
         }
         return copied.length < MAX_COPY_BYTES

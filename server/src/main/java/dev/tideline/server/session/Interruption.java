@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * The three reasons to stop a statement early: a cancel request, its timeout, and a client that has
- * gone. The session's own thread looks for them, so it is never stopped in the middle of a commit.
+ * The four reasons to stop a statement early: a cancel request, its timeout, a client that has gone, and a
+ * {@link Departure}. The session's own thread looks for them, so it is never stopped in the middle of a commit.
  */
 public final class Interruption {
     /** The longest that a waiting statement goes without looking. */
@@ -29,6 +29,7 @@ public final class Interruption {
     private static final long PROBE_NANOS = Duration.ofMillis(250).toNanos();
 
     private final Client client;
+    private final Departure departure = new Departure();
     private volatile boolean cancelled;
     private Thread sleeper;
     private volatile boolean timing;
@@ -50,7 +51,7 @@ public final class Interruption {
         wake();
     }
 
-    /** Runs work on the session's thread. Its parsing, planning and evaluating then stop for any of the three reasons. */
+    /** Runs work on the session's thread. Its parsing, planning and evaluating then stop for any of these reasons. */
     public void run(Work work) throws IOException {
         Cancellation.call(new Looks(), () -> {
             work.run();
@@ -78,6 +79,10 @@ public final class Interruption {
             setSleeper(null);
             Thread.interrupted();
         }
+    }
+
+    public Departure departure() {
+        return departure;
     }
 
     public void forgetCancel() {
@@ -118,7 +123,7 @@ public final class Interruption {
 
     /** From any thread: whether the statement has been cancelled, or is out of time. */
     public boolean isDue() {
-        return cancelled || isOutOfTime();
+        return cancelled || isOutOfTime() || departure.isLeaving();
     }
 
     private boolean isOutOfTime() {
@@ -136,6 +141,7 @@ public final class Interruption {
         if (isOutOfTime()) {
             throw new SqlException(SqlState.CANCELLED, "canceling statement due to statement timeout");
         }
+        departure.check();
     }
 
     /** Looks at once, however lately it has looked. */
@@ -148,6 +154,7 @@ public final class Interruption {
     /** Call before waiting for something. Returns how long to wait before calling again. */
     public Duration beforeWaiting() {
         client.flushRows();
+        departure.decideBeforeWaiting();
         check();
         checkClient();
         long now = System.nanoTime();
@@ -163,6 +170,7 @@ public final class Interruption {
 
         @Override
         public void throwIfCancelledByNow() {
+            departure.decideBeforeWaiting();
             check();
             checkClient();
         }

@@ -36,16 +36,17 @@ final class TransactionBlock {
 
     private final Database database;
     private final Instant now;
-    private final Transaction transaction;
-    private final Caller caller;
+        private final Caller caller;
     private final Settings settings;
     private final Settings.Saved settingsBefore;
     private final LoadIdSetting loadId;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final BlockScope whole = new BlockScope(null);
     private BlockScope scope = whole;
+    private Transaction transaction;
     private boolean explicit;
     private boolean hasQueried;
+    private boolean hasRead;
     private boolean hasWritten;
     private boolean hasFailed;
 
@@ -106,6 +107,7 @@ final class TransactionBlock {
 
     Rows read(Request request) {
         hasQueried = true;
+        hasRead = true;
         return transaction.read(request, caller);
     }
 
@@ -140,13 +142,42 @@ final class TransactionBlock {
         hasWritten = true;
         BooleanSupplier alone = () -> mayBeAlone && isLast.getAsBoolean();
         loadId.beforeChange(ChangeKind.of(request.statement()), alone);
-        Optional<StandIn> other = mayBeAlone ? standIn() : Optional.empty();
-        String tag = other.isPresent()
-                ? other.get().write(request, alone, now, own -> transaction.write(own, alone, caller))
-                : transaction.write(request, alone, caller);
+        String tag = mayBeAlone ? writeFirst(request, alone) : transaction.write(request, alone, caller);
         // An implicit block's commit comes next, and checks them anyway.
         transaction.checkRows(() -> explicit && isLast.getAsBoolean());
         return tag;
+    }
+
+    /** A slow node passes on a write that may be the whole transaction, even if it has begun. */
+    private String writeFirst(Request request, BooleanSupplier alone) throws IOException {
+        StandIn.Here here = own -> transaction.write(own, alone, caller);
+        if (hasRead || settings.repeatableRead() || transaction.hasUnsavedChanges()) {
+            return writeAnywhere(request, alone, here);
+        }
+        if (database.standIn(caller).orElse(null) instanceof StandIn other) {
+            return other.write(request, alone, now, here);
+        }
+        long beganNanos = System.nanoTime();
+        BooleanSupplier isWanted = () -> database.standIn(caller)
+                .filter(other -> other.takesOver(request, System.nanoTime() - beganNanos))
+                .isPresent();
+        BooleanSupplier canRepeat =
+                () -> !caller.untoldCommit().exists() && caller.client().repeats().taken() == 0;
+        return switch (caller.interruption().departure().write(request, here, isWanted, canRepeat)) {
+            case Departure.Written(String tag) -> tag;
+            case Departure.Left(Request again) -> {
+                transaction.close();
+                transaction = database.begin(now);
+                settings.locks().forgetWrites();
+                caller.interruption().check();
+                yield writeAnywhere(again, alone, here);
+            }
+        };
+    }
+
+    private String writeAnywhere(Request request, BooleanSupplier alone, StandIn.Here here) throws IOException {
+        Optional<StandIn> other = standIn();
+        return other.isPresent() ? other.get().write(request, alone, now, here) : here.write(request);
     }
 
     /** It takes no snapshot, so under REPEATABLE READ the block's first query sees all that came before the lock. */

@@ -20,6 +20,10 @@ public final class UntoldCommit {
         exists = true;
     }
 
+    boolean exists() {
+        return exists;
+    }
+
     public void markTold() {
         exists = false;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.columns.Cancellation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.columns.SqlException;
@@ -27,11 +28,11 @@ final class Authentication {
         this.certificateHash = certificateHash;
     }
 
-    Account admit(String user, InetAddress from, MessageReader in, MessageWriter out) throws IOException {
+    Account admit(String user, InetAddress from, MessageReader in, MessageWriter out, LoginClock clock) throws IOException {
         if (user == null || user.isEmpty()) {
             throw new SqlException(SqlState.INVALID_AUTHORIZATION, "no user name was given");
         }
-        return logins.recorded(user, from, "SQL", () -> logIn(user, from, in, out));
+        return logins.recorded(user, from, "SQL", () -> Cancellation.call(clock, () -> logIn(user, from, () -> clock.await(() -> response(in)), out)));
     }
 
     /** Records it, and gives it back to be thrown. */
@@ -40,13 +41,13 @@ final class Authentication {
         return refusal;
     }
 
-    private Account logIn(String user, InetAddress from, MessageReader in, MessageWriter out) throws IOException {
+    private Account logIn(String user, InetAddress from, LoginClock.Read<WireMessage> in, MessageWriter out) throws IOException {
         Account account = logins.builtIn();
         if (!logins.needsNoPassword(user, from)) {
             Logins.Challenge challenge = logins.challenge(user, from);
             if (challenge.asksDirectory()) {
                 out.begin('R').int32(CLEAR_PASSWORD).end().flush();
-                Account person = logins.askDirectory(user, response(in).string(), from, "SQL", false)
+                Account person = logins.askDirectory(user, in.fromClient().string(), from, "SQL", false)
                         .orElseThrow(() -> wrongPassword(user));
                 out.begin('R').int32(OK).end();
                 return person;
@@ -68,11 +69,11 @@ final class Authentication {
     }
 
     /** Returns this node's proof, not yet sent, if the client's was right. */
-    private Optional<String> exchangeProofs(Verifier verifier, MessageReader in, MessageWriter out) throws IOException {
+    private Optional<String> exchangeProofs(Verifier verifier, LoginClock.Read<WireMessage> in, MessageWriter out) throws IOException {
         out.begin('R').int32(SASL);
         Scram.mechanisms(certificateHash).forEach(out::string);
         out.int8(0).end().flush();
-        WireMessage first = response(in);
+        WireMessage first = in.fromClient();
         String mechanism = first.string();
         String greeting = first.value() instanceof byte[] bytes ? WireMessage.utf8(bytes) : "";
         Scram scram = new Scram(verifier, certificateHash, mechanism, greeting);
@@ -81,7 +82,7 @@ final class Authentication {
                 .bytes(scram.challenge().getBytes(UTF_8))
                 .end()
                 .flush();
-        return scram.verify(WireMessage.utf8(response(in).rest()));
+        return scram.verify(WireMessage.utf8(in.fromClient().rest()));
     }
 
     private static WireMessage response(MessageReader in) throws IOException {

@@ -168,30 +168,27 @@ public final class SqlListener implements AutoCloseable {
     }
 
     private void attend(Socket socket) {
-        // A limit on each read would let a stranger keep its place for ever, by sending a byte now and then.
-        Future<?> eviction = evictions.schedule(() -> evict(socket), HANDSHAKE_MILLIS, TimeUnit.MILLISECONDS);
+        var clock = new LoginClock(Duration.ofMillis(HANDSHAKE_MILLIS), evictions, () -> evict(socket));
         try (socket;
                 StartUp startUp = new StartUp(socket, tls)) {
             socket.setTcpNoDelay(true);
             keepAlive(socket);
             try {
-                switch (startUp.read()) {
+                switch (clock.await(startUp::read)) {
                     case StartUp.Cancel(long key) ->
                         Optional.ofNullable(sessionsByKey.get(key))
                                 .ifPresent(session -> session.interruption().cancel());
                     case StartUp.Start(Map<String, String> startup)
                     when startup.containsKey(Founder.PARAMETER) -> {
                         // Until there is a cluster, only the built-in administrator can log in.
-                        authentication.admit(startup.get("user"), socket.getInetAddress(), startUp.in(), startUp.out());
-                        eviction.cancel(false);
+                        authentication.admit(startup.get("user"), socket.getInetAddress(), startUp.in(), startUp.out(), clock);
                         found();
                         startUp.out().begin('Z').int8('I').end().flush();
                     }
                     case StartUp.Start(Map<String, String> startup) -> {
                         Database database = awaitDatabase();
                         Account account = authentication.admit(
-                                startup.remove("user"), socket.getInetAddress(), startUp.in(), startUp.out());
-                        eviction.cancel(false);
+                                startup.remove("user"), socket.getInetAddress(), startUp.in(), startUp.out(), clock);
                         anonymous.remove(socket);
                         converse(database, account, startup, startUp, () -> evict(socket));
                     }
@@ -206,7 +203,6 @@ public final class SqlListener implements AutoCloseable {
         } catch (IOException | UncheckedIOException e) {
             LOG.debug("A client has gone: {}", e.toString());
         } finally {
-            eviction.cancel(false);
             anonymous.remove(socket);
         }
     }

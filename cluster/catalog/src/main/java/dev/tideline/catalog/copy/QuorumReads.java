@@ -33,7 +33,7 @@ public final class QuorumReads implements AutoCloseable {
     private static final int RETRY_PER_LAG = 4;
 
     /** A slow voter is seldom of use, and on a busy cluster it would be asked by every read that is a little late. */
-    private static final long SPARING_MILLIS = 250;
+    private static final long SPARING_MILLIS = 1000;
 
     private static final long BACKLOG_BYTES = 1 << 20;
 
@@ -55,6 +55,7 @@ public final class QuorumReads implements AutoCloseable {
     private Set<Integer> quickest = Set.of();
     private volatile boolean vouches;
     private volatile IntPredicate isSlow = _ -> false;
+    private volatile IntPredicate isWell = _ -> true;
 
     public QuorumReads(Transport transport, LocalCatalog copy, CatchUp catchUp, List<Integer> founders) {
         this.transport = transport;
@@ -76,8 +77,9 @@ public final class QuorumReads implements AutoCloseable {
         vouches = true;
     }
 
-    /** Slow voters are asked only if the others have not settled a read in a quarter of a second. */
-    public void spare(IntPredicate slowVoters) {
+    /** Slow voters are asked only if the others have not settled a read in a second, or too few of them are well. */
+    public void spare(IntPredicate slowVoters, IntPredicate wellVoters) {
+        isWell = wellVoters;
         isSlow = slowVoters;
     }
 
@@ -131,6 +133,11 @@ public final class QuorumReads implements AutoCloseable {
                 : Deltas.NONE;
         var answer = new Answer(ask.read(), history.state().identity(), tip, vouched, deltas);
         transport.send(reader, CHANNEL, Checksummed.encode(MESSAGES, answer));
+    }
+
+    private boolean areMostWell() {
+        List<Integer> voters = copy.state().voters();
+        return 2 * voters.stream().filter(isWell::test).count() > voters.size();
     }
 
     private boolean keepsUp(int node) {
@@ -252,7 +259,7 @@ public final class QuorumReads implements AutoCloseable {
             if (voter != transport.self()
                     && (few.isEmpty() || !isFirstTry() || few.contains(voter))
                     && keepsUp(voter)
-                    && (waitedMillis > SPARING_MILLIS || !isSlow.test(voter))) {
+                    && (waitedMillis > SPARING_MILLIS || !isSlow.test(voter) || !areMostWell())) {
                 transport.send(voter, CHANNEL, Checksummed.encode(MESSAGES, ask));
             }
         }

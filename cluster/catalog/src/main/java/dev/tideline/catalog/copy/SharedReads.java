@@ -85,6 +85,11 @@ public final class SharedReads {
         return read(patience, now -> !now.voters().isEmpty(), Fresh::definitions);
     }
 
+    /** This node's copy, however far behind, once three voters are known to hold it. Null if the tree gave no answer in time. */
+    public CatalogState confirmCopy(Duration patience) throws InterruptedException {
+        return read(patience, now -> !now.voters().isEmpty(), _ -> 0);
+    }
+
     private CatalogState read(Duration patience, Predicate<Tree> isOfUse, ToLongFunction<Fresh> needs)
             throws InterruptedException {
         long deadline = System.nanoTime() + patience.toNanos();

@@ -174,6 +174,7 @@ final class Inbox implements AutoCloseable {
         try {
             T reply = request.call();
             confirmed = confirmedBy.applyAsLong(reply);
+            run.noteLead(lead);
             return reply;
         } finally {
             run.candidacy.endRequest(lead, confirmed);

@@ -146,12 +146,17 @@ public final class Proposals {
         Set<Integer> waitingOn = new HashSet<>();
         int inDoubt = 0;
         int leader = -1;
+        int lastRelay = -1;
         int attempts = 0;
         long hedgeAt = 0;
         List<Integer> knownWay = far ? List.of() : detour.toward(liveness.lastLeader());
         for (long poll = 0; poll < (far ? 2 * polls : polls) && !liveness.waitsInVain(poll * POLL_MILLIS); poll++) {
             // Under overload every receipt may come too late, and each further attempt would add to the load.
             if (copy.history().outcome(entry.id()).isPresent()) {
+                if (!far && waitingOn.contains(lastRelay)) {
+                    // No receipt has come to say which way worked. If this guess is wrong, the leader soon wins a race.
+                    detour.worked(leader, lastRelay);
+                }
                 return Fate.APPLIED;
             }
             beforeWaiting.accept(inDoubt == 0 ? Fate.NEVER_LOGGED : Fate.UNKNOWN);
@@ -179,6 +184,7 @@ public final class Proposals {
                 for (int node : nodes) {
                     if (waitingOn.add(node)) {
                         inDoubt++;
+                        lastRelay = node == leader ? lastRelay : node;
                         calls.call(node, proposal, CALL_TIMEOUT)
                                 .thenApply(bytes -> Checksummed.decode(RECEIPTS, bytes))
                                 .whenComplete((receipt, _) -> catchUp.take(
@@ -190,16 +196,23 @@ public final class Proposals {
             if (ended.poll(POLL_MILLIS, TimeUnit.MILLISECONDS) instanceof Attempt(int node, Receipt receipt)) {
                 if (receipt != null && receipt.version() > 0) {
                     detour.worked(receipt.leader(), node);
-                    return catchUpWith(node, receipt, far, patience) ? Fate.APPLIED : Fate.UNKNOWN;
+                    return catchUpWith(node, receipt, far, patience, beforeWaiting) ? Fate.APPLIED : Fate.UNKNOWN;
                 }
                 waitingOn.remove(node);
                 inDoubt -= receipt == null ? 0 : 1;
                 treeAnsweredAt = inTree && receipt != null ? poll : treeAnsweredAt;
                 poll += far ? POLLS_BEFORE_FAR_RETRY : 0;
-                Thread.sleep(POLL_MILLIS * (far ? POLLS_BEFORE_FAR_RETRY : 1));
+                rest(far ? POLLS_BEFORE_FAR_RETRY : 1, leader);
             }
         }
         return inDoubt == 0 ? Fate.NEVER_LOGGED : Fate.UNKNOWN;
+    }
+
+    /** News of another leader ends it early. */
+    private void rest(int polls, int leader) throws InterruptedException {
+        for (int poll = 0; poll < polls && liveness.lastLeader() == leader; poll++) {
+            Thread.sleep(POLL_MILLIS);
+        }
     }
 
     /** The leader and the other voters take turns. Those that are known to be no way to the leader come last, as this node does. */
@@ -218,7 +231,7 @@ public final class Proposals {
         return voters.get(attempt / 2 % voters.size());
     }
 
-    private boolean catchUpWith(int way, Receipt receipt, boolean far, Duration patience) throws InterruptedException {
+    private boolean catchUpWith(int way, Receipt receipt, boolean far, Duration patience, Consumer<Fate> beforeWaiting) throws InterruptedException {
         boolean broughtAll = receipt.deltas().through() >= receipt.version();
         for (long poll = 0;
                 poll < patience.toMillis() / POLL_MILLIS && !liveness.waitsInVain(poll * POLL_MILLIS);
@@ -232,6 +245,7 @@ public final class Proposals {
             if (copy.await(receipt.version(), POLL_MILLIS)) {
                 return true;
             }
+            beforeWaiting.accept(Fate.UNKNOWN);
         }
         return false;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import org.apache.ratis.server.protocol.TermIndex;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Ancestry;
@@ -122,6 +123,16 @@ final class RaftRun implements AutoCloseable {
     private void applied(long timeOfDayMicros) {
         clocks.applied(timeOfDayMicros);
         notes.noteSoon();
+    }
+
+    /** A leader that has committed an entry of its own takes proposals. Among 200 nodes, gossip takes 0.1 s a hop to say so. */
+    void noteLead(Candidacy.Lead lead) {
+        if (lead.leader() != liveness.lastLeader()
+                && lead.committed() >= 0
+                && division.getRaftLog().getTermIndex(lead.committed()) instanceof TermIndex committed
+                && committed.getTerm() == lead.term()) {
+            liveness.leads(lead.leader(), lead.term());
+        }
     }
 
     private void beginLeading() {

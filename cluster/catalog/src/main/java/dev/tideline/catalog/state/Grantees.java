@@ -65,6 +65,11 @@ public final class Grantees {
         }
     }
 
+    /** Whether it is that user or role, or a member of it. */
+    public static boolean belongsTo(long grantee, long other, Users users) {
+        return including(grantee, users).contains(other);
+    }
+
     /** All that a grant can name to reach this one: itself, its groups and theirs, their roles, and everyone. */
     static Set<Long> including(long grantee, Users users) {
         return including(grantee, users, _ -> true);

@@ -180,11 +180,15 @@ final class ReplicationRun {
         }
         IntPredicate good = node -> peers.isGoodTarget(node) && !isTroubled(node);
         IntPredicate up = node -> peers.isWithinReach(node) && failures(node) == 0;
+        // One that was only late will still be quicker than a slow one, whose own clients would wait behind the file.
+        IntPredicate quick = up.and(node -> !peers.isSlow(node));
         if (file.waitsForRacks()) {
             addTargetsApart(file, good);
+            addTargetsApart(file, quick);
             addTargetsApart(file, up);
         }
         addTargets(file, good);
+        addTargets(file, quick);
         addTargets(file, up);
         addTargets(file, node -> failures(node) == 0);
         addTargets(file, node -> failures(node) < MOST_FAILURES);
