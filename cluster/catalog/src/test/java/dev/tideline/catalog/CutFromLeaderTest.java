@@ -1,5 +1,7 @@
 package dev.tideline.catalog;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static dev.tideline.catalog.CatalogCluster.votersBut;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,14 +42,9 @@ class CutFromLeaderTest {
                 cluster.cut(leader, writer);
                 Object proposals = Internals.get(cluster.node(writer), "proposals");
                 // While this clock stands still, the leader is never due to race the relay.
-                Object detour = Internals.get(proposals, "detour");
-                Internals.set(detour, "clock", (LongSupplier) () -> 0);
+                Internals.set(Internals.get(proposals, "detour"), "clock", (LongSupplier) () -> 0);
                 var nextCall = (AtomicLong) Internals.get(proposals, "calls", "nextId");
                 cluster.create(writer, "first" + writer);
-                // A commit that shows in the node's copy before its receipt has come teaches it no way.
-                for (int more = 0; more < 5 && List.of(-1, leader).contains(Internals.get(detour, "relay")); more++) {
-                    cluster.create(writer, "another" + writer + more);
-                }
                 for (int commit = 0; commit < 10; commit++) {
                     long firstCall = nextCall.get();
                     assertThat(cluster.node(writer).submit(new Command.Nothing()))
@@ -55,6 +52,22 @@ class CutFromLeaderTest {
                     await(() -> callsToRelays.contains(firstCall));
                 }
             }
+        }
+    }
+
+    @Test
+    void aCommitThatEndsBeforeItsReceiptTeachesTheWayToo() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            int leader = cluster.leader(5);
+            cluster.cut(5, leader);
+            cluster.cut(leader, 5);
+            Object proposals = Internals.get(cluster.node(5), "proposals");
+            var receipts = (Executor) Internals.get(proposals, "catchUp", "applier", "thread");
+            var isOver = new CompletableFuture<Void>();
+            receipts.execute(isOver::join);
+            cluster.create(5, "first");
+            isOver.complete(null);
+            assertThat(Internals.get(proposals, "detour", "relay")).isNotEqualTo(-1);
         }
     }
 

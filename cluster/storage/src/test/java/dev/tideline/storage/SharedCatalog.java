@@ -26,6 +26,8 @@ import org.pcollections.TreePMap;
 final class SharedCatalog {
     final Set<Integer> up = ConcurrentHashMap.newKeySet();
 
+    final Set<Integer> slow = ConcurrentHashMap.newKeySet();
+
     final Set<Integer> slowDisks = ConcurrentHashMap.newKeySet();
 
     /** Nodes whose local copy stands still unless they read or submit. */
@@ -126,6 +128,11 @@ final class SharedCatalog {
             @Override
             public boolean isUp(int other) {
                 return up.contains(other);
+            }
+
+            @Override
+            public boolean isSlow(int other) {
+                return slow.contains(other);
             }
 
             @Override

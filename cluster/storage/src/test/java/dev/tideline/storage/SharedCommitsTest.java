@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import java.util.Set;
 import static dev.tideline.storage.StorageCluster.await;
 import static dev.tideline.storage.StorageCluster.ids;
 import static dev.tideline.storage.StorageCluster.rows;
@@ -80,6 +81,30 @@ class SharedCommitsTest {
                     .containsExactly(ROWS * commit.members().size());
         }
         assertHoldsWhatWasSaved();
+    }
+
+    @Test
+    void aNodeThatWasOnlyLateGetsACopyBeforeASlowOne() {
+        cluster.catalog.slow.addAll(List.of(3, 4));
+        // A copy that is late may still go to a slow node, so it is enough that one long run has none there.
+        await("ten commits in a row have passed over the slow nodes", () -> IntStream.range(0, 10)
+                .allMatch(_ -> {
+                    Queue<Integer> holders = new ConcurrentLinkedQueue<>();
+                    cluster.catalog.interceptor = (_, command) -> {
+                        if (command instanceof Command.CommitTransaction commit) {
+                            commit.steps().stream()
+                                    .flatMap(step -> step.segments().stream())
+                                    .forEach(segment -> holders.addAll(segment.replicas()));
+                        }
+                        return null;
+                    };
+                    cluster.node(0).segmentSink().avoid(1);
+                    try (WriteSet changes = cluster.node(0).begin()) {
+                        changes.write(cluster.content("t")).add(rows(0, ROWS));
+                        changes.commit().orThrow();
+                    }
+                    return Set.copyOf(holders).equals(Set.of(0, 1, 2));
+                }));
     }
 
     @Test

@@ -15,7 +15,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Requests and replies on one channel. Futures complete on the network thread. */
+/** Requests and replies on one channel. Futures complete on the network thread, or on their lane's if it has its own. */
 public final class Calls {
     /** Runs on the network thread, so it hands slow work to another. A failure reaches the caller as text. */
     @FunctionalInterface

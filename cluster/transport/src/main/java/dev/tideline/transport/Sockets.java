@@ -31,7 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Netty's set-up: the network thread, and some for shuffles, on epoll where there is one. */
+/** Netty's set-up: the network thread, one for handovers and some for shuffles, on epoll where there is one. */
 final class Sockets implements AutoCloseable {
     static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
@@ -65,6 +65,7 @@ final class Sockets implements AutoCloseable {
     private static final int MOST_SHUFFLE_THREADS = 8;
 
     private final EventLoopGroup group = threads("network", 1);
+    private final EventLoopGroup handoverGroup = threads("network-handover", 1);
 
     /** One can feed only about four cores with long texts. Each starts when it is first needed. */
     private final EventLoopGroup shuffleGroup = threads(
@@ -83,7 +84,12 @@ final class Sockets implements AutoCloseable {
 
     /** The thread for a new link of this lane. */
     EventLoop loopFor(Lane lane) {
-        return lane == Lane.SHUFFLE ? shuffleGroup.next() : loop();
+        return lane == Lane.SHUFFLE ? shuffleGroup.next() : controlLoopFor(lane);
+    }
+
+    /** The one thread that tells a lane's listeners of losses, and of what this node sends itself. */
+    EventLoop controlLoopFor(Lane lane) {
+        return lane == Lane.HANDOVER ? handoverGroup.next() : loop();
     }
 
     private static EventLoopGroup threads(String name, int count) {
@@ -142,6 +148,7 @@ final class Sockets implements AutoCloseable {
     @Override
     public void close() {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+        handoverGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
         shuffleGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
 }

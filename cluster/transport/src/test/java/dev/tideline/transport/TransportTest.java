@@ -84,6 +84,26 @@ class TransportTest {
     }
 
     @Test
+    void handoversPassWhileTheNetworkThreadsAreBusy() throws Exception {
+        Channel handover = new Channel(4, Lane.HANDOVER);
+        List<Transport> ends = List.of(open("c", 0), open("c", 1));
+        var inboxes = ends.stream().map(end -> inbox(end, handover)).toList();
+        do {
+            ends.get(0).send(1, handover, new byte[1]);
+        } while (inboxes.get(1).poll(1, TimeUnit.SECONDS) == null);
+        var isOver = new CompletableFuture<Void>();
+        try {
+            ends.forEach(end -> end.execute(isOver::join));
+            ends.get(1).send(0, handover, new byte[2]);
+            assertThat(inboxes.get(0).take()).hasSize(2);
+            ends.get(0).send(0, handover, new byte[3]);
+            assertThat(inboxes.get(0).take()).hasSize(3);
+        } finally {
+            isOver.complete(null);
+        }
+    }
+
+    @Test
     void aQuerysMessagesOutlastASlowDial() throws Exception {
         Transport sender = open("c", 0);
         BlockingQueue<Integer> lost = losses(sender);

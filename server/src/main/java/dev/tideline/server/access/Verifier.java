@@ -56,6 +56,11 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
                 .map(text -> of(text, ScramFunctions.salt(SALT_BYTES, RANDOM), ITERATIONS));
     }
 
+    /** Loads the classes that a login needs, which would take a slow node ten seconds. */
+    public static void warmUp() {
+        parse(decoy("nobody", newDecoyKey()).encode());
+    }
+
     static String newDecoyKey() {
         return Base64.getEncoder().encodeToString(ScramFunctions.salt(32, RANDOM));
     }

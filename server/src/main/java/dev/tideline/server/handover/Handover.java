@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 /** A node's part in moving statements, as a gateway and as a coordinator. This gives the rest their messages and their timers. */
 public final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
-    private static final Channel CHANNEL = new Channel(47, Lane.RESULTS);
+    private static final Channel CHANNEL = new Channel(47, Lane.HANDOVER);
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ReplicatedCatalog catalog;
@@ -86,6 +86,7 @@ public final class Handover {
 
     /** It takes other nodes' statements only while it serves clients. */
     public void start(Database database, OwnRun.OnBasis runs, BooleanSupplier isServing) {
+        transport.execute(CHANNEL, ShortTurns::forThisThread);
         transport.listen(
                 CHANNEL,
                 (from, bytes) -> receive(from, HandoverMessage.CODEC.decode(bytes), database, runs, isServing));
@@ -227,9 +228,9 @@ public final class Handover {
         roundNanos = isRoundDue ? now : roundNanos;
         boolean hasWork =
                 node.pace().isSuspect() || !remote.isEmpty() || node.helpers().isWatchingAny();
-        // On the network thread, so that no round passes while answers lie unread.
+        // On the lane's thread, so that no round passes while answers lie unread.
         if (isRoundDue && hasWork && roundPending.compareAndSet(false, true)) {
-            transport.execute(() -> {
+            transport.execute(CHANNEL, () -> {
                 roundPending.set(false);
                 node.helpers().beginRound(remote.coordinators(3 * Helpers.ROUND_NANOS / 2), this::askPace);
             });

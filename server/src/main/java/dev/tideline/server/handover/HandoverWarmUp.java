@@ -1,5 +1,6 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.server.access.Verifier;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -145,6 +146,7 @@ final class HandoverWarmUp implements Client {
 
     void run() {
         ShortTurns.includeCollector();
+        Verifier.warmUp();
         RowPages pages = new RowPages(COLUMNS, TEXT, new Statement.Empty(), page -> rows.add(new RunRows(page)));
         pages.write(RESULT);
         pages.flush();

@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway's end of the runs that coordinators have for it. The network thread fills them, and sessions read them. */
+/** A gateway's end of the runs that coordinators have for it. The lane's thread fills them, and sessions read them. */
 final class RemoteRuns {
     private static final long SMALLEST_WINDOW_BYTES = 64 << 10;
     private static final long LARGEST_WINDOW_BYTES = 4 << 20;
@@ -37,7 +37,7 @@ final class RemoteRuns {
         private long takenBytes;
         private volatile long allowedBytes = windowBytes();
 
-        /** The network thread's. */
+        /** Of the lane's thread. */
         private long expectedNumber;
 
         /** Its last event has come, so it matters no more how its coordinator fares. */

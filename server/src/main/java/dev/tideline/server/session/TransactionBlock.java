@@ -154,7 +154,7 @@ final class TransactionBlock {
         if (hasRead || settings.repeatableRead() || transaction.hasUnsavedChanges()) {
             return writeAnywhere(request, alone, here);
         }
-        if (database.standIn(caller).orElse(null) instanceof StandIn other) {
+        if (database.standIn(caller).filter(each -> each.takesOver(request, 0)).orElse(null) instanceof StandIn other) {
             return other.write(request, alone, now, here);
         }
         long beganNanos = System.nanoTime();

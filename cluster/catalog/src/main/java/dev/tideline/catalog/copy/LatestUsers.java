@@ -1,5 +1,7 @@
 package dev.tideline.catalog.copy;
 
+import java.util.stream.IntStream;
+import dev.tideline.transport.Lane;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Users;
@@ -10,7 +12,6 @@ import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,14 +22,17 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
 
 /**
- * The latest users that a node knows of. A slow one has a voter read them, since its own copy would first have to apply all
+ * The latest users that a node knows of. A slow one has a neighbour read them, since its own copy would first have to apply all
  * that others have committed. Thread-safe.
  */
 public final class LatestUsers {
-    private static final Channel CHANNEL = Channel.urgent(24);
+    private static final Channel CHANNEL = new Channel(24, Lane.HANDOVER);
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
     private static final long POLL_MILLIS = 100;
     private static final int POLLS_BEFORE_HEDGING = 5;
+
+    /** Any two may have failed. */
+    private static final int MAX_ASKED = 3;
 
     private record Known(long era, long version, Users users) {}
 
@@ -62,18 +66,16 @@ public final class LatestUsers {
         return known().users();
     }
 
-    /** Blocks. True once {@link #get} holds every change acknowledged before the call, and false if no voter could say. */
+    /** Blocks. True once {@link #get} holds every change acknowledged before the call, and false if no neighbour could say. */
     public boolean refresh() throws InterruptedException {
         Known before = known();
-        List<Integer> voters = new ArrayList<>(copy.state().voters());
-        voters.removeIf(voter -> voter == self || !isWell.test(voter));
-        Collections.shuffle(voters);
+        List<Integer> nodes = neighbours();
         var first = new CompletableFuture<Known>();
         List<CompletableFuture<?>> asked = new ArrayList<>();
-        for (int poll = 0; asked.size() < voters.size() || !asked.stream().allMatch(CompletableFuture::isDone); poll++) {
+        for (int poll = 0; asked.size() < nodes.size() || !asked.stream().allMatch(CompletableFuture::isDone); poll++) {
             Cancellation.checkBeforeWaiting();
-            if (poll % POLLS_BEFORE_HEDGING == 0 && asked.size() < voters.size()) {
-                asked.add(ask(voters.get(asked.size()), before).thenAccept(first::complete));
+            if (poll % POLLS_BEFORE_HEDGING == 0 && asked.size() < nodes.size()) {
+                asked.add(ask(nodes.get(asked.size()), before).thenAccept(first::complete));
             }
             if (isAnswered(first)) {
                 break;
@@ -85,6 +87,17 @@ public final class LatestUsers {
         return first.isDone();
     }
 
+    /** The next few that are well. A gateway keeps connections to those open on this lane. */
+    private List<Integer> neighbours() {
+        int size = copy.state().members().size();
+        return IntStream.range(1, size)
+                .map(step -> (self + step) % size)
+                .filter(isWell)
+                .limit(MAX_ASKED)
+                .boxed()
+                .toList();
+    }
+
     private static boolean isAnswered(CompletableFuture<Known> first) throws InterruptedException {
         try {
             first.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
@@ -94,13 +107,13 @@ public final class LatestUsers {
         }
     }
 
-    private CompletableFuture<Known> ask(int voter, Known before) {
+    private CompletableFuture<Known> ask(int node, Known before) {
         // A call that the transport's closing cuts short is never completed by it.
-        return calls.call(voter, VERSIONS.encode(before.version()), TIMEOUT)
+        return calls.call(node, VERSIONS.encode(before.version()), TIMEOUT)
                 .thenApply(bytes -> {
                     Answer answer = Checksummed.decode(ANSWERS, bytes);
                     if (answer.catalog() != copy.state().identity() || answer.era() != before.era()) {
-                        throw new IllegalStateException("node " + voter + " has another history");
+                        throw new IllegalStateException("node " + node + " has another history");
                     }
                     return new Known(answer.era(), answer.version(), answer.users().orElse(before.users()));
                 })

@@ -187,6 +187,25 @@ class QuorumReadsTest {
     }
 
     @Test
+    void slowVotersAreAskedAtOnceOnlyIfTheOthersAreTooFew() {
+        assertThat(firstQuestions(5, Set.of(3, 4))).isEqualTo(3);
+        assertThat(firstQuestions(6, Set.of(2, 3, 4))).isEqualTo(5);
+    }
+
+    private long firstQuestions(int node, Set<Integer> slow) {
+        Node reader = nodes.get(node);
+        reader.reads().spare(slow::contains, voter -> !slow.contains(voter));
+        reader.transport().ignore(_ -> true);
+        var sent = new CompletableFuture<Long>();
+        // Both are queued in one turn of the thread, so that no retry comes between them.
+        reader.transport().execute(() -> {
+            var _ = reader.reads().read();
+            reader.transport().execute(() -> sent.complete(reader.transport().traffic().messages()));
+        });
+        return sent.join();
+    }
+
+    @Test
     void aVoterThatDoesNotVouchIsNotCounted() throws Exception {
         vouch(0, 1);
         assertCannotRead(5);

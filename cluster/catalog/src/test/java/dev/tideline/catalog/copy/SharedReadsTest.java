@@ -80,6 +80,16 @@ class SharedReadsTest {
         }
     }
 
+    @Test
+    void aSlowNodeHasItsOwnCommitConfirmedWithoutApplyingLaterOnes() throws Exception {
+        try (Node parent = new Node(PARENT);
+                Node far = new Node(FAR)) {
+            found(parent, parent, far);
+            commit(new Command.DropTable("t"), 1, parent);
+            assertThat(far.shared.confirmCopy(Duration.ofMinutes(1)).version()).isOne();
+        }
+    }
+
     private static void found(Node voter, Node... knownTo) {
         var members = IntStream.range(0, TREE.size())
                 .mapToObj(node -> new Member(node, "host", node, node == voter.transport.self()));
