@@ -16,6 +16,9 @@ public final class Batches {
     /** A smaller dictionary is not worth a look at which of its entries are used. */
     private static final int LEAST_UNEVEN_BYTES = 64 << 10;
 
+    /** Less than this is what any array of texts begins with. */
+    private static final int LEAST_SPARE_BYTES = 4 << 10;
+
     private Batches() {}
 
     /** The rows of one or more batches with the same columns, in order. */
@@ -128,6 +131,18 @@ public final class Batches {
     /** Roughly the memory that the rows need. A dictionary larger than the batch counts in part, as it is shared. */
     public static long bytes(Batch batch) {
         return 64L * (1 + batch.columns().size()) + rowBytes(batch);
+    }
+
+    /** What it costs to keep this very batch. Texts that were worked out lie in an array that may be twice as long as they. */
+    public static long heldBytes(Batch batch) {
+        long bytes = bytes(batch);
+        for (Vector column : batch.columns()) {
+            if (column instanceof TextVector text && text.dictionary().spareBytes() >= LEAST_SPARE_BYTES) {
+                Dictionary texts = text.dictionary();
+                bytes += texts.spareBytes() * Math.min(text.size(), texts.size()) / Math.max(1, texts.size());
+            }
+        }
+        return bytes;
     }
 
     /** Like {@link #bytes}, without what the batch would need even if it were empty. */

@@ -131,6 +131,11 @@ public final class Dictionary {
         return texts + (long) size * Integer.BYTES;
     }
 
+    /** The room in its array that no entry uses. */
+    long spareBytes() {
+        return numbers == null ? bytes.length - offsets[size] : 0;
+    }
+
     /** The most that it comes to take, with its hashes. For whoever keeps it for long. */
     public long retainedBytes() {
         return usedBytes() + (long) size * Long.BYTES;

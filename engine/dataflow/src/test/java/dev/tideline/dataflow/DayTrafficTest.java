@@ -132,6 +132,15 @@ class DayTrafficTest {
         assertOneScan(sent, 550_000);
     }
 
+    /** A state that holds a text may be of any size, and no relay can spill it. */
+    @Test
+    void theirGreatestTextsAreShuffledInstead() {
+        Sent sent = run(100, "SELECT depot, max(pieces::text) FROM events GROUP BY depot");
+
+        assertThat(sent.rows).hasSize(totals(_ -> true, Event::depot).size());
+        assertThat(sent.messages).containsKey("Fetch");
+    }
+
     @Test
     void aRelayReportsTheSameGroupsSeldomThoughItsNodesFinishInTurn() {
         String sql = "SELECT depot, sum(pieces) FROM events GROUP BY depot";

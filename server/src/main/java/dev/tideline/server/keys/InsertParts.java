@@ -24,7 +24,7 @@ final class InsertParts {
     void write() {
         List<WaitingInserts.Entry> entries = all.effectiveEntries();
         for (int next = 0; next < entries.size(); ) {
-            WaitingInserts part = new WaitingInserts(all.table());
+            WaitingInserts part = all.emptyCopy();
             int end = next;
             while (end < entries.size() && part.rows() + sizeOf(entries.get(end)) <= maxRows) {
                 part.add(entries.get(end++));
@@ -41,7 +41,7 @@ final class InsertParts {
         int size = sizeOf(entry);
         for (int from = 0, written = 0; from < size; ) {
             int count = (int) Math.min(maxRows, size - from);
-            WaitingInserts part = new WaitingInserts(all.table());
+            WaitingInserts part = all.emptyCopy();
             WaitingInserts.Entry some = part.add(entry.rows().part(from, count, entry.segments()));
             Optional<List<Long>> segments = tryWrite(part);
             if (segments.isPresent()) {

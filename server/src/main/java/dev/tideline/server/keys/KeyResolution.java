@@ -77,10 +77,12 @@ public final class KeyResolution {
     private final List<Row> added = new ArrayList<>();
     private final Set<ProposedRows> metOwnUpserts = Collections.newSetFromMap(new IdentityHashMap<>());
     private final RowAllowance allowance = new RowAllowance();
+    private final ResolutionMemory memory;
     private long proposedRows;
 
     /** It can take these statements, and any others that {@link #suits}. */
-    KeyResolution(Table table, List<ProposedRows> statements) {
+    KeyResolution(Table table, List<ProposedRows> statements, ResolutionMemory memory) {
+        this.memory = memory;
         this.table = table;
         this.keys = table.keys();
         BitSet columns = new BitSet();
@@ -93,6 +95,11 @@ public final class KeyResolution {
         this.wanted = columns.stream().boxed().toList();
     }
 
+    /** About what its rows take. */
+    long bytes() {
+        return allowance.usedBytes();
+    }
+
     boolean suits(ProposedRows statement) {
         return statement.oldColumns().allMatch(wanted::contains);
     }
@@ -102,7 +109,7 @@ public final class KeyResolution {
         proposedRows += statements.stream()
                 .mapToLong(statement -> statement.rows().size())
                 .sum();
-        WaitingInserts.limit(allowance, proposedRows);
+        memory.limit(allowance, proposedRows);
         List<List<List<Object>>> rows =
                 statements.stream().map(statement -> statement.boxed(allowance)).toList();
         lookUp(rows.stream().flatMap(List::stream).toList(), finder);

@@ -55,6 +55,7 @@ public final class KeyedWrites implements AutoCloseable {
     private final Map<Long, Table> shapes = new TreeMap<>();
 
     private final Map<Long, WaitingInserts> waiting = new TreeMap<>();
+    private final ResolutionMemory memory = new ResolutionMemory();
     private boolean holdsKeys;
 
     public KeyedWrites(
@@ -105,7 +106,7 @@ public final class KeyedWrites implements AutoCloseable {
     public WaitingInserts.Entry propose(ProposedRows rows) {
         Table table = rows.checks().table();
         keysOf(table);
-        WaitingInserts own = waiting.computeIfAbsent(table.id(), _ -> new WaitingInserts(table));
+        WaitingInserts own = waiting.computeIfAbsent(table.id(), _ -> new WaitingInserts(table, memory));
         requireSameShape(own.table(), table);
         return own.add(rows);
     }
@@ -136,6 +137,8 @@ public final class KeyedWrites implements AutoCloseable {
                 reportingDuplicates(snapshot, () -> check(snapshot));
             } catch (RowAllowance.Exceeded _) {
                 flush();
+            } finally {
+                settleMemory();
             }
         }
     }
@@ -157,7 +160,18 @@ public final class KeyedWrites implements AutoCloseable {
                 new InsertParts(rows, part -> intoSegments(part.table(), () -> writeForGood(part))).write();
             }
         }
+        forgetWaiting();
+    }
+
+    private void forgetWaiting() {
         waiting.clear();
+        settleMemory();
+    }
+
+    /** Gives back the room that was claimed for resolving, except what the resolved rows keep. */
+    private void settleMemory() {
+        memory.resize(
+                waiting.values().stream().mapToLong(WaitingInserts::resolvedBytes).sum());
     }
 
     private void writeForGood(WaitingInserts rows) {
@@ -167,6 +181,8 @@ public final class KeyedWrites implements AutoCloseable {
                 checkWritten(snapshot, WrittenKeys::checkLatest);
                 write(rows, snapshot, true);
             });
+        } finally {
+            settleMemory();
         }
         changes.rememberDeletedRows();
     }
@@ -201,7 +217,7 @@ public final class KeyedWrites implements AutoCloseable {
 
     /** Call after a rollback to a savepoint, at which no rows were waiting. */
     public void noteRollback() {
-        waiting.clear();
+        forgetWaiting();
         written.values().forEach(WrittenKeys::noteRollback);
     }
 
@@ -240,7 +256,7 @@ public final class KeyedWrites implements AutoCloseable {
     @Override
     public void close() {
         locks.close();
-        waiting.clear();
+        forgetWaiting();
         written.clear();
         shapes.clear();
         holdsKeys = false;
@@ -281,7 +297,7 @@ public final class KeyedWrites implements AutoCloseable {
     /** Saves the rows of several transactions, this one's first, or else none. */
     private Optional<Outcome> commitFor(List<InsertGroups.Member> group, BooleanSupplier mayCommit) {
         WaitingInserts own = group.getFirst().rows();
-        WaitingInserts all = new WaitingInserts(own.table());
+        WaitingInserts all = own.emptyCopy();
         group.forEach(member -> all.addAll(member.rows()));
         WriteSet.Mark mark = changes.mark();
         waiting.put(own.table().id(), all);
@@ -376,6 +392,7 @@ public final class KeyedWrites implements AutoCloseable {
                 checkWritten(snapshot, WrittenKeys::checkAll);
                 areWritten.set(waiting.values().stream().allMatch(rows -> write(rows, snapshot, false)));
             });
+            settleMemory();
             if (!areWritten.get() || !mayCommit.getAsBoolean()) {
                 return Optional.empty();
             }

@@ -27,9 +27,6 @@ public final class WaitingInserts {
     public static final long MOST_BYTES =
             Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 256);
 
-    /** Room for the rows that wait, those that they replace, what those become, and what is returned. */
-    private static final long MAX_RESOLVED_BYTES = 6 * MOST_BYTES;
-
     /** What a statement takes, beside its rows. */
     private static final long STATEMENT_BYTES = 200;
 
@@ -83,6 +80,7 @@ public final class WaitingInserts {
     }
 
     private final Table table;
+    private final ResolutionMemory memory;
     private final List<Entry> entries = new ArrayList<>();
 
     /** In a group, whose each statement is. */
@@ -98,8 +96,14 @@ public final class WaitingInserts {
     private long rows;
     private long bytes;
 
-    WaitingInserts(Table table) {
+    WaitingInserts(Table table, ResolutionMemory memory) {
         this.table = table;
+        this.memory = memory;
+    }
+
+    /** An empty one, for the same table and transaction. */
+    WaitingInserts emptyCopy() {
+        return new WaitingInserts(table, memory);
     }
 
     Table table() {
@@ -122,11 +126,9 @@ public final class WaitingInserts {
         return entries.stream().filter(entry -> !hasDoneNothing(entry)).toList();
     }
 
-    /** One row cannot be cut, and is left to the limits on each value. */
-    static void limit(RowAllowance allowance, long proposedRows) {
-        if (proposedRows > 1) {
-            allowance.limitTo(MAX_RESOLVED_BYTES);
-        }
+    /** Of the rows that it keeps from its latest resolution. */
+    long resolvedBytes() {
+        return soFar == null ? 0 : soFar.bytes();
     }
 
     SqlException changedResult() {
@@ -217,7 +219,7 @@ public final class WaitingInserts {
     /** For REPEATABLE READ, after {@link #resolveAll}. An upsert that wrote nothing would otherwise meet no conflict. */
     void requireSameCountsIn(KeyResolution.Finder latest) {
         List<ProposedRows> statements = statementsOf(entries);
-        List<ProposedRows.Result> results = new KeyResolution(table, statements).apply(statements, latest);
+        List<ProposedRows.Result> results = new KeyResolution(table, statements, memory).apply(statements, latest);
         if (IntStream.range(0, entries.size())
                 .anyMatch(index ->
                         results.get(index).count() != entries.get(index).result.count())) {
@@ -229,7 +231,7 @@ public final class WaitingInserts {
         hasDroppedAny |= entries.removeIf(WaitingInserts::hasDoneNothing);
         soFar = null;
         resolved = 0;
-        KeyResolution resolution = new KeyResolution(table, statementsOf(entries));
+        KeyResolution resolution = new KeyResolution(table, statementsOf(entries), memory);
         take(entries, resolution, snapshot);
         soFar = resolution;
         basis = new WeakReference<>(snapshot.committed().orElse(null));
@@ -249,7 +251,7 @@ public final class WaitingInserts {
     /** For the repeat of a load, which will save nothing. Its keys may be taken by its own first try. */
     List<Batch> takeAsProposed() {
         RowAllowance allowance = new RowAllowance();
-        limit(allowance, rows);
+        memory.limit(allowance, rows);
         entries.stream()
                 .filter(entry -> !entry.isTold)
                 .forEach(entry -> entry.result = entry.rows.resultOf(entry.rows.boxed(allowance), allowance));

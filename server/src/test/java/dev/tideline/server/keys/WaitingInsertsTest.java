@@ -60,7 +60,7 @@ class WaitingInsertsTest {
     }
 
     private final TableSnapshot committed = new TableSnapshot(TABLE, List.of());
-    private final WaitingInserts waiting = new WaitingInserts(TABLE);
+    private final WaitingInserts waiting = new WaitingInserts(TABLE, new ResolutionMemory());
 
     @Test
     void aRowThatItsOwnTransactionHasCopiedIsDeletedInTheCopy() {
@@ -110,7 +110,7 @@ class WaitingInsertsTest {
     }
 
     private static InsertGroups.Member twoMoves() {
-        WaitingInserts own = new WaitingInserts(TABLE);
+        WaitingInserts own = new WaitingInserts(TABLE, new ResolutionMemory());
         own.add(proposed(1, 20, move()));
         own.add(proposed(1, 30, move()));
         return new InsertGroups.Member(new CommitMember(0, 0, new Command.KeepLocks(List.of(), List.of())), own);

@@ -47,6 +47,10 @@ public final class RowAllowance {
         }
     }
 
+    public long usedBytes() {
+        return usedBytes;
+    }
+
     long leftBytes() {
         return limitBytes - usedBytes;
     }

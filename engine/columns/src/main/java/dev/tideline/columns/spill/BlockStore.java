@@ -35,7 +35,7 @@ public final class BlockStore implements AutoCloseable {
         } catch (IOException _) {
             // The disk may be full, and yet the pool may have room.
         }
-        budget.reserve(Batches.bytes(rows));
+        budget.reserve(Batches.heldBytes(rows));
         return () -> rows;
     }
 

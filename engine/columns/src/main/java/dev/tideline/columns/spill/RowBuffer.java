@@ -5,8 +5,10 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Any number of rows, in the order of their coming: in memory while there is room, and on disk beyond. One thread at a time. */
 public final class RowBuffer implements AutoCloseable {
@@ -30,10 +32,9 @@ public final class RowBuffer implements AutoCloseable {
         if (batch.size() == 0) {
             return;
         }
-        long size = Batches.bytes(batch);
         held.add(batch);
-        heldBytes += size;
-        bytes += size;
+        heldBytes += Batches.heldBytes(batch);
+        bytes += Batches.bytes(batch);
         rows += batch.size();
         // Once some rows are on disk, keeping the latest in memory would save little.
         if (!spilled.isEmpty() && heldBytes > budget.workingBytes() / 4 || !memory.tryResize(heldBytes)) {
@@ -65,8 +66,15 @@ public final class RowBuffer implements AutoCloseable {
                 held.forEach(batch -> spilled.add(store.write(batch)));
                 forgetHeld();
             }
-            out.accept(next < spilled.size() ? spilled.get(next).read() : held.get(next - spilled.size()));
+            out.accept(batch(next));
         }
+    }
+
+    /** The rows so far, each batch read only when it is asked for. None may be added or spilled meanwhile. */
+    public Iterator<Batch> batches() {
+        return IntStream.range(0, spilled.size() + held.size())
+                .mapToObj(this::batch)
+                .iterator();
     }
 
     /** Gives all the rows for the last time, and closes. Each batch's memory is free for whoever keeps it next. */
@@ -74,7 +82,7 @@ public final class RowBuffer implements AutoCloseable {
         spilled.forEach(block -> out.accept(block.read()));
         for (int next = 0; next < held.size(); next++) {
             Batch batch = held.set(next, null);
-            memory.resize(heldBytes -= Batches.bytes(batch));
+            memory.resize(heldBytes -= Batches.heldBytes(batch));
             out.accept(batch);
         }
         close();
@@ -91,6 +99,10 @@ public final class RowBuffer implements AutoCloseable {
         forgetHeld();
         spilled.clear();
         store.close();
+    }
+
+    private Batch batch(int index) {
+        return index < spilled.size() ? spilled.get(index).read() : held.get(index - spilled.size());
     }
 
     private void forgetHeld() {

@@ -18,6 +18,7 @@ import dev.tideline.dataflow.outlook.PendingRows;
 import dev.tideline.operators.Operator;
 import dev.tideline.operators.OperatorFactory;
 import dev.tideline.operators.Operators;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
@@ -187,7 +188,7 @@ public final class GatewayOperators {
                 }
             }
             case Operation.Join product
-            when HugeProducts.includes(node) -> connectPaced(node, product, source, out.sink());
+            when HugeProducts.includes(node) -> connectPaced(node, product.step(), out.sink());
             case Operation.Sort sort -> {
                 unionsInTurn.addAll(RankedUnions.beneath(node, sort.step()));
                 connectStateful(node, sort, source, out);
@@ -275,10 +276,9 @@ public final class GatewayOperators {
      * No pair can leave until both inputs have a row. So the one that would pile up meanwhile starts only at the other's first,
      * and if there is none, its partitions need only answer.
      */
-    private void connectPaced(PhysicalNode node, Operation.Join product, GatewayFrontiers.Source source, Sink out) {
-        Operator operator = operator(product, stateMemory(), out);
-        source.runs(operator);
-        List<Sink> inputs = query.products().before(source.taking(operator.input(0)), source.taking(operator.input(1)));
+    private void connectPaced(PhysicalNode node, Plan.Join product, Sink out) {
+        Sink pairs = Expressions.isTrue(product.residual()) ? out : replanning.filterPairs(node, product.residual(), out);
+        List<Sink> inputs = query.products().add(stateMemory(), pairs);
         List<Boolean> multiplies = node.inputs().stream()
                 .map(input -> input.subtree().stream().anyMatch(HugeProducts::includes))
                 .toList();

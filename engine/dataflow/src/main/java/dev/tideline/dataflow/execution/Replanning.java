@@ -9,11 +9,14 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.host.Durations;
+import dev.tideline.operators.Filter;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.placement.HugeProducts;
 import dev.tideline.plan.placement.LargeSteps;
 import dev.tideline.plan.rewrite.DeferStepErrors;
 import java.util.ArrayList;
@@ -147,6 +150,32 @@ public final class Replanning {
     private Consumer<Batch> watchFanOut(PhysicalNode join, Sink out) {
         return whenTooMuch(() -> startOverIfLarge(join.origin().step().stream().toList()))
                 .andThen(out::accept);
+    }
+
+    /** Applies a huge product's condition. If that proves to drop nearly all pairs, one thread is too few, and the workers take over. */
+    Sink filterPairs(PhysicalNode product, Expression condition, Sink out) {
+        growing.put(product.id(), product);
+        AtomicLong tried = new AtomicLong();
+        AtomicLong passed = new AtomicLong();
+        Sink filter = new Filter(
+                condition,
+                Sink.of(
+                        pairs -> {
+                            passed.addAndGet(pairs.size());
+                            out.accept(pairs);
+                        },
+                        out::finish));
+        return Sink.of(
+                pairs -> {
+                    filter.accept(pairs);
+                    if (HugeProducts.isSparse(tried.addAndGet(pairs.size()), passed.get())) {
+                        startOverIfLarge(product.origin().step().stream().toList());
+                    }
+                },
+                () -> {
+                    growing.remove(product.id());
+                    filter.finish();
+                });
     }
 
     /** Adds up the bytes of batches, and reacts to each batch that leaves the total above the gateway's share. */

@@ -1,22 +1,27 @@
 package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.operators.join.StepwiseProduct;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Feeds a query's huge products a few rows at a time, and only while the client keeps up. Their inputs wait here, and
+ * Makes the pairs of a query's huge products a few at a time, and only while the client keeps up. Their inputs wait here, and
  * hold the workers back meanwhile. Lives on the strand.
  */
 public final class ProductPacer {
-    /** About so many pairs are made at a time, or else one row's. */
+    /** About so many pairs are made at a time. */
     private static final long PAIRS_PER_TURN = 1 << 13;
+
+    /** Rows beyond this part of the pool go to disk. Each makes so many pairs that reading it back costs little. */
+    private static final int SHARES_OF_POOL = 32;
 
     private final Query query;
 
-    /** The left input of each product, before those of the products that feed it. */
-    private final List<Input> products = new ArrayList<>();
+    /** Each comes before the products that feed it. */
+    private final List<Product> products = new ArrayList<>();
 
     private volatile long waitingBytes;
     private boolean scheduled;
@@ -25,13 +30,11 @@ public final class ProductPacer {
         this.query = query;
     }
 
-    /** Returns what stands before a product's two inputs. Call while wiring, from the top of the plan down. */
-    public List<Sink> before(Sink left, Sink right) {
-        List<Input> sides = new ArrayList<>();
-        sides.add(new Input(left, sides));
-        sides.add(new Input(right, sides));
-        products.add(sides.getFirst());
-        return List.copyOf(sides);
+    /** Returns the two inputs of a new product. Call while wiring, from the top of the plan down. */
+    public List<Sink> add(MemoryBudget keptRows, Sink out) {
+        Product product = new Product(new StepwiseProduct(modest(keptRows), out));
+        products.add(product);
+        return List.of(product.left, product.right);
     }
 
     /** Thread-safe. */
@@ -39,9 +42,13 @@ public final class ProductPacer {
         return waitingBytes;
     }
 
+    private static MemoryBudget modest(MemoryBudget budget) {
+        return budget.spillingPast(budget.limitBytes() / SHARES_OF_POOL);
+    }
+
     private void schedule() {
         waitingBytes = products.stream()
-                .mapToLong(left -> left.waiting.bytes() + left.other().waiting.bytes())
+                .mapToLong(product -> product.left.waiting.bytes() + product.right.waiting.bytes())
                 .sum();
         if (!scheduled) {
             scheduled = true;
@@ -49,31 +56,53 @@ public final class ProductPacer {
         }
     }
 
-    /** A product keeps both sides' rows until one ends. Feeding them evenly gives the most pairs for that memory. */
     private void turn() {
         scheduled = false;
-        for (Input left : products) {
-            Input behind = left.fedRows <= left.other().fedRows ? left : left.other();
-            if (behind.feed() || behind.other().feed()) {
+        for (Product product : products) {
+            if (product.work()) {
                 schedule();
                 return;
             }
         }
     }
 
+    private final class Product {
+        private final StepwiseProduct pairs;
+        private final Input left = new Input(0);
+        private final Input right = new Input(1);
+
+        Product(StepwiseProduct pairs) {
+            this.pairs = pairs;
+        }
+
+        /** Returns whether there was anything to do. */
+        boolean work() {
+            if (makePairs()) {
+                return true;
+            }
+            // Both inputs' rows are kept until one ends. Feeding them evenly gives the most pairs for that room.
+            Input behind = left.fedRows <= right.fedRows ? left : right;
+            return behind.feed(pairs) || (behind == left ? right : left).feed(pairs);
+        }
+
+        private boolean makePairs() {
+            long made = 0;
+            for (int more; made < PAIRS_PER_TURN && (more = pairs.step()) > 0; ) {
+                made += more;
+            }
+            return made > 0;
+        }
+    }
+
     private final class Input implements Sink {
-        private final Sink product;
-        private final List<Input> sides;
         private final int side;
-        private final UnreadRows waiting = new UnreadRows(query.budget());
+        private final UnreadRows waiting = new UnreadRows(modest(query.budget()));
         private long acceptedRows;
         private long fedRows;
         private boolean isEndDue;
 
-        Input(Sink product, List<Input> sides) {
-            this.product = product;
-            this.sides = sides;
-            this.side = sides.size();
+        Input(int side) {
+            this.side = side;
         }
 
         @Override
@@ -91,21 +120,17 @@ public final class ProductPacer {
             schedule();
         }
 
-        Input other() {
-            return sides.get(1 - side);
-        }
-
         /** Returns whether it had anything to give. */
-        boolean feed() {
+        boolean feed(StepwiseProduct product) {
             if (fedRows < acceptedRows) {
-                Batch rows = waiting.poll(Math.ceilDiv(PAIRS_PER_TURN, Math.max(1, other().fedRows)));
+                Batch rows = waiting.poll(Batch.USUAL_ROWS);
                 fedRows += rows.size();
-                product.accept(rows);
+                product.add(side, rows);
                 return true;
             }
             if (isEndDue) {
                 isEndDue = false;
-                product.finish();
+                product.end(side);
                 return true;
             }
             return false;

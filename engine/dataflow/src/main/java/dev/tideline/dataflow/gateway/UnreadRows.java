@@ -69,10 +69,9 @@ public final class UnreadRows {
                     "The query has made %d MB of rows that its client has not read, and there is no room for more."
                             .formatted(bytes >> 20));
         }
-        long size = Batches.bytes(batch);
         held.add(batch);
-        heldBytes += size;
-        bytes += size;
+        heldBytes += Batches.heldBytes(batch);
+        bytes += Batches.bytes(batch);
         if (!memory.tryResize(heldBytes)) {
             spillHeld();
         }
@@ -86,7 +85,7 @@ public final class UnreadRows {
             if (whole == null || whole.size() <= maxRows) {
                 return whole;
             }
-            first = new Begun(whole, 0, Batches.bytes(whole));
+            first = new Begun(whole, 0, Batches.heldBytes(whole));
             heldBytes += first.bytes();
         }
         int count = (int) Math.min(maxRows, first.batch().size() - first.position());
@@ -115,9 +114,8 @@ public final class UnreadRows {
         }
         Batch batch = held.poll();
         if (batch != null) {
-            long size = Batches.bytes(batch);
-            heldBytes -= size;
-            bytes -= size;
+            heldBytes -= Batches.heldBytes(batch);
+            bytes -= Batches.bytes(batch);
             memory.resize(heldBytes);
         }
         return batch;
@@ -150,7 +148,7 @@ public final class UnreadRows {
     private void spillHeld() {
         for (Batch batch; (batch = held.peek()) != null; held.poll()) {
             spilled.add(write(batch));
-            heldBytes -= spilled.getLast().bytes();
+            heldBytes -= Batches.heldBytes(batch);
         }
         memory.resize(heldBytes);
     }

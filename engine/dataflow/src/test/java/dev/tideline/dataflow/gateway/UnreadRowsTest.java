@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.TextVector;
 import dev.tideline.dataflow.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.util.Arrays;
@@ -45,6 +47,17 @@ class UnreadRowsTest {
             assertNext(batch);
         }
         assertThat(query.next()).isEmpty();
+    }
+
+    @Test
+    void textsAreChargedForTheWholeArrayThatTheyLieIn() {
+        Dictionary texts = new Dictionary(new byte[100_000], new int[] {0, 60_000}, 1);
+
+        query.add(new Batch(1, List.of(TextVector.oneForEachRow(texts, null))));
+        assertThat(query.budget().usedBytes()).isGreaterThan(100_000);
+
+        assertThat(query.next()).isPresent();
+        assertThat(query.budget().usedBytes()).isZero();
     }
 
     @Test

@@ -1,6 +1,8 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -32,21 +34,29 @@ public final class HugeProducts {
                 && node.origin().step().filter(step -> !Plans.readsFound(step)).isPresent();
     }
 
+    /** Whether a condition that has let so few pairs pass is better tried by the workers. */
+    public static boolean isSparse(long tried, long passed) {
+        return tried > MIN_ROWS && tried > MIN_FACTOR * passed;
+    }
+
     /** By identity. */
-    static Set<Plan> in(Plan root, Estimates estimates) {
+    static Set<Plan> in(Plan root, Estimates estimates, LargeSteps large) {
         Set<Plan> found = Collections.newSetFromMap(new IdentityHashMap<>());
-        collect(root, estimates, found);
+        collect(root, estimates, large, found);
         return found;
     }
 
     /** Returns whether it found any. A product above one must keep the same pace. */
-    private static boolean collect(Plan step, Estimates estimates, Set<Plan> found) {
+    private static boolean collect(Plan step, Estimates estimates, LargeSteps large, Set<Plan> found) {
         if (!(step instanceof Plan.Project || step instanceof Plan.Union || isProduct(step))) {
+            return false;
+        }
+        if (step instanceof Plan.Join join && !Expressions.isTrue(join.residual()) && large.contains(join)) {
             return false;
         }
         boolean any = false;
         for (Plan input : step.inputs()) {
-            any |= collect(input, estimates, found);
+            any |= collect(input, estimates, large, found);
         }
         if (isProduct(step) && (any || isHuge(step, estimates))) {
             found.add(step);
@@ -60,10 +70,14 @@ public final class HugeProducts {
                 && product.inputs().stream().allMatch(input -> estimates.rows(input) >= MIN_FACTOR);
     }
 
+    /** A condition may only say that values differ, as nearly all pairs do. Any other may drop nearly all. */
     private static boolean isProduct(Plan step) {
         return step instanceof Plan.Join join
                 && join.kind() == JoinKind.INNER
                 && join.keys().isEmpty()
-                && Expressions.isTrue(join.residual());
+                && (Expressions.isTrue(join.residual())
+                        || Expressions.conjuncts(join.residual()).stream()
+                                .allMatch(part ->
+                                        part instanceof Expression.Call call && call.function() == Function.NOT_EQUAL));
     }
 }

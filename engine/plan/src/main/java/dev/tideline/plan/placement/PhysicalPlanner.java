@@ -119,7 +119,7 @@ public final class PhysicalPlanner {
 
     PhysicalPlan planOf(Certificate root, boolean allBarriers) {
         repeated = RepeatedSteps.of(root.plan());
-        hugeProducts = allBarriers || cautious ? Set.of() : HugeProducts.in(root.plan(), estimates);
+        hugeProducts = allBarriers || cautious ? Set.of() : HugeProducts.in(root.plan(), estimates, large);
         PhysicalNode result = gather(new Step(root, !allBarriers));
         PhysicalPlan plan = withScans(allBarriers ? nodes.barrier(result) : result);
         boolean sharesFirst = estimates.hasSamples() && root.waits() == Wait.BARRIER;

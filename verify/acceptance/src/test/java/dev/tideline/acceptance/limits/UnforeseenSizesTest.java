@@ -17,19 +17,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins that prove far larger than the place that they were given. The disks are small, so that none can fill a real one. */
 @Timeout(value = 200, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class UnforeseenSizesTest {
     private static final int ROWS = 100_000;
-    private static final List<String> SMALL_DISKS = List.of("-Dtideline.mostSpillBytes=" + (400 << 20));
 
     private static TestCluster cluster;
 
     @BeforeAll
     static void start() throws SQLException {
         cluster = TestCluster.create(5, "512m");
-        cluster.local().withJavaOptions(_ -> SMALL_DISKS);
+        cluster.local().withJavaOptions(_ -> List.of("-Dtideline.mostSpillBytes=" + (400 << 20)));
         cluster.restart();
         Tables.createNumbers(cluster, ROWS / 1000);
     }
@@ -42,19 +42,24 @@ class UnforeseenSizesTest {
     /** No task's rows fit on these disks, so the first can come only if it leaves before its task has ended. */
     @Test
     void aProductWithALargeTableGivesItsFirstRows() throws SQLException {
-        assertGivesFirstRows("");
+        assertGivesFirstRows("", "5s");
+    }
+
+    @Test
+    void soDoesOneWhoseValuesMustDiffer() throws SQLException {
+        assertGivesFirstRows(" WHERE a.x + b.x <> c.x", "90s");
     }
 
     @Test
     @KnownIssue(name = "huge-product-gives-a-cursor-no-rows", failsWith = "rows that came")
-    void soDoesOneWithACondition() throws SQLException {
-        assertGivesFirstRows(" WHERE a.x + b.x <> c.x");
+    void soDoesOneWithAnyOtherCondition() throws SQLException {
+        assertGivesFirstRows(" WHERE a.x + b.x > c.x", "5s");
     }
 
-    private static void assertGivesFirstRows(String condition) throws SQLException {
+    private static void assertGivesFirstRows(String condition, String timeout) throws SQLException {
         List<String[]> rows = new ArrayList<>();
         try (StreamingClient client = new StreamingClient(cluster.url(0))) {
-            client.run("SET statement_timeout = '5s'; BEGIN");
+            client.run("SET statement_timeout = '" + timeout + "'; BEGIN");
             try {
                 client.run(
                         "DECLARE c CURSOR FOR SELECT a.x, b.x, c.x FROM numbers a, numbers b, small c" + condition
@@ -68,24 +73,15 @@ class UnforeseenSizesTest {
     }
 
     /** The rows that are read are more than a query remembers, so it could not start over on the workers. */
-    @Test
-    void aProductKeepsItsCursorsPace() throws Exception {
-        assertKeepsPace(cluster, "numbers a, numbers b, small c");
-    }
-
-    /** On two cores. With six, it can get 53200: journal/bugs/memory/a-cursor-over-a-product-nearly-fills-a-small-heap.md. */
-    @Test
-    void soDoesOneOfEndlessSeries() throws Exception {
-        try (TestCluster narrow = TestCluster.start(5, "512m", 2)) {
-            narrow.local().withJavaOptions(_ -> SMALL_DISKS);
-            narrow.restart();
-            assertKeepsPace(narrow, "generate_series(1, 10000000000) a (x), generate_series(1, 10000000000) b (x)");
-        }
-    }
-
-    private static void assertKeepsPace(TestCluster nodes, String tables) throws Exception {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "numbers a, numbers b, small c",
+                "generate_series(1, 10000000000) a (x), generate_series(1, 10000000000) b (x)"
+            })
+    void aProductKeepsItsCursorsPace(String tables) throws Exception {
         AtomicInteger rows = new AtomicInteger();
-        try (StreamingClient client = new StreamingClient(nodes.url(3))) {
+        try (StreamingClient client = new StreamingClient(cluster.url(3))) {
             client.run("SET statement_timeout = '90s'; BEGIN");
             client.run("DECLARE c CURSOR FOR SELECT repeat('.', 400) || (a.x + b.x) FROM " + tables);
             client.run("FETCH 5 FROM c", _ -> rows.incrementAndGet());

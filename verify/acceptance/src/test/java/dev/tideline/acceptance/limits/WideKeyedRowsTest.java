@@ -8,6 +8,8 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -62,6 +64,33 @@ class WideKeyedRowsTest {
                 .containsExactly("9000|576000000");
         assertThat(cluster.query(1, "SELECT count(*), sum(length(terms)) FROM defaulted"))
                 .containsExactly("9000|540000000");
+    }
+
+    /** Each is small enough to stay in memory until its commit, and together they are more than the gateway's heap. */
+    @Test
+    void aCrowdOfWideUpsertsSharesOneGateway() throws SQLException {
+        int rowsOfEach = WIDE_ROWS / 100;
+        long before = scans();
+        List<Connection> crowd = new ArrayList<>();
+        try {
+            for (int first = 1; first < WIDE_ROWS * 3 / 4; first += rowsOfEach) {
+                Connection client = cluster.connect(4);
+                crowd.add(client);
+                client.setAutoCommit(false);
+                try (Statement statement = client.createStatement()) {
+                    statement.execute("INSERT INTO wide (id, scans) SELECT g, 1 FROM generate_series(%d, %d) g%s"
+                            .formatted(first, first + rowsOfEach - 1, SCAN_ALL));
+                }
+            }
+            for (Connection client : crowd) {
+                client.commit();
+            }
+        } finally {
+            for (Connection client : crowd) {
+                client.close();
+            }
+        }
+        assertThat(scans()).isEqualTo(before + (long) crowd.size() * rowsOfEach);
     }
 
     @Test
