@@ -69,11 +69,11 @@ class WideKeyedRowsTest {
     /** Each is small enough to stay in memory until its commit, and together they are more than the gateway's heap. */
     @Test
     void aCrowdOfWideUpsertsSharesOneGateway() throws SQLException {
-        int rowsOfEach = WIDE_ROWS / 100;
+        int rowsOfEach = 80;
         long before = scans();
         List<Connection> crowd = new ArrayList<>();
         try {
-            for (int first = 1; first < WIDE_ROWS * 3 / 4; first += rowsOfEach) {
+            for (int first = 1; first < 45 * rowsOfEach; first += rowsOfEach) {
                 Connection client = cluster.connect(4);
                 crowd.add(client);
                 client.setAutoCommit(false);
