@@ -24,4 +24,4 @@ so one huge row does not leave all the rest to go one by one. What a client was 
 
 **Cost.** Statements that fit do one addition more for each value. Those that do not lose their first try, and about one part in four. They can no longer be resolved again at the commit.
 
-**Still so.** The allowance is for each statement, and is not taken from the node's pool. A crowd of wide upserts meets the heap's guard, which gives 53200.
+**A crowd.** The allowance is not taken from the node's pool. A gateway's transactions [share six of them](../../bugs/memory/a-crowd-of-wide-upserts-gets-53200.md).

@@ -49,9 +49,7 @@ class PacedProductsTest {
             List<List<Object>> leftRows = trial.answer(RECURSIONS + left);
             for (String right : INPUTS) {
                 String sql = RECURSIONS + "SELECT a.x, b.x FROM (%s) a, (%s) b".formatted(left, right);
-                assertThat(isPaced(trial, sql))
-                        .as(sql)
-                        .isTrue();
+                assertThat(isPaced(trial, sql)).as(sql).isTrue();
                 List<List<Object>> pairs = trial.answer(RECURSIONS + right).stream()
                         .flatMap(second -> leftRows.stream()
                                 .map(first -> Stream.concat(first.stream(), second.stream())
@@ -95,7 +93,10 @@ class PacedProductsTest {
 
         assertThat(isPaced(trial, sql)).isTrue();
         assertThat(client.tactics()).contains(Tactic.SPILL);
-        assertThat(client.rows().stream().mapToLong(row -> (Long) row.getFirst()).sorted().toArray())
+        assertThat(client.rows().stream()
+                        .mapToLong(row -> (Long) row.getFirst())
+                        .sorted()
+                        .toArray())
                 .isEqualTo(LongStream.range(0, 600_000).toArray());
     }
 

@@ -170,8 +170,9 @@ public final class KeyedWrites implements AutoCloseable {
 
     /** Gives back the room that was claimed for resolving, except what the resolved rows keep. */
     private void settleMemory() {
-        memory.resize(
-                waiting.values().stream().mapToLong(WaitingInserts::resolvedBytes).sum());
+        memory.resize(waiting.values().stream()
+                .mapToLong(WaitingInserts::resolvedBytes)
+                .sum());
     }
 
     private void writeForGood(WaitingInserts rows) {

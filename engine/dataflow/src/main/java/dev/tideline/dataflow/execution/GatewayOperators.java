@@ -277,7 +277,8 @@ public final class GatewayOperators {
      * and if there is none, its partitions need only answer.
      */
     private void connectPaced(PhysicalNode node, Plan.Join product, Sink out) {
-        Sink pairs = Expressions.isTrue(product.residual()) ? out : replanning.filterPairs(node, product.residual(), out);
+        Sink pairs =
+                Expressions.isTrue(product.residual()) ? out : replanning.filterPairs(node, product.residual(), out);
         List<Sink> inputs = query.products().add(stateMemory(), pairs);
         List<Boolean> multiplies = node.inputs().stream()
                 .map(input -> input.subtree().stream().anyMatch(HugeProducts::includes))
