@@ -10,6 +10,7 @@ import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.RecentDrops;
 import dev.tideline.catalog.state.Redundancy;
+import dev.tideline.catalog.state.Retirements;
 import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.catalog.state.Timeline;
 import dev.tideline.columns.table.Snapshot;
@@ -74,6 +75,11 @@ public interface Catalog {
 
     /** An earlier state, if some node has recorded it. Blocks. A time after version {@code latest} gives about that version. */
     default Optional<CatalogState> earlier(SoughtVersion point, long latest) throws InterruptedException {
+        return Optional.empty();
+    }
+
+    /** Of the next stretch of the kept past, which ends by {@code latest}. Empty if no node that is up has recorded it. Blocks. */
+    default Optional<Retirements> retiredAfter(long version, long latest) throws InterruptedException {
         return Optional.empty();
     }
 

@@ -33,6 +33,7 @@ import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.RecentDrops;
 import dev.tideline.catalog.state.Redundancy;
 import dev.tideline.catalog.state.Revisions;
+import dev.tideline.catalog.state.Retirements;
 import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.catalog.state.SparedVoters;
 import dev.tideline.catalog.state.Timeline;
@@ -161,6 +162,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     @Override
     public Optional<CatalogState> earlier(SoughtVersion point, long latest) throws InterruptedException {
         return archive.at(point, latest);
+    }
+
+    @Override
+    public Optional<Retirements> retiredAfter(long version, long latest) throws InterruptedException {
+        return archive.retiredAfter(version, latest);
     }
 
     @Override

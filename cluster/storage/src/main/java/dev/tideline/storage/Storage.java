@@ -54,7 +54,6 @@ import dev.tideline.storage.upkeep.Drains;
 import dev.tideline.storage.upkeep.EarlyPurges;
 import dev.tideline.storage.upkeep.FreshRewrites;
 import dev.tideline.storage.upkeep.FreshUpkeep;
-import dev.tideline.storage.upkeep.LastLoss;
 import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
@@ -208,12 +207,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
         scrubber = new Scrubber(store, spare, peers);
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
         Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch, rewrites);
-        LastLoss lastLoss = new LastLoss(catalog, peers, store);
-        reconciler = new Reconciler(catalog, peers, uploads, store, lastLoss);
+        reconciler = new Reconciler(catalog, peers, uploads, store);
         Withdrawals withdrawals = new Withdrawals(catalog, peers, store);
         NodeEvents events = new NodeEvents(catalog, peers);
         NoteRepair noteRepair = new NoteRepair(transport, catalog, peers, events, trails, background.pool("census", 1));
-        RetiredFiles retired = new RetiredFiles(events, store, lastLoss, catalog::copies);
+        RetiredFiles retired = new RetiredFiles(events, store, catalog::copies);
         Mover mover = new Mover(catalog, peers, uploads, store, replicator, spare);
         retiredRepair = new RetiredRepair(transport, catalog, peers, pins, retired, mover);
         backups = new Backups(

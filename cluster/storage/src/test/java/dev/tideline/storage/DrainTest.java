@@ -4,7 +4,6 @@ import static dev.tideline.storage.StorageCluster.await;
 import static dev.tideline.storage.StorageCluster.ids;
 import static dev.tideline.storage.StorageCluster.letBeatsPass;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
@@ -234,22 +233,51 @@ class DrainTest {
                 .isGreaterThanOrEqualTo(3);
     }
 
-    /** The one that is up may have come back with an empty disk. */
+    /** The one that is up has come back with an empty disk. */
     @Test
     void norWhileThreeAreLeavingThoughOneOfThemIsUp() {
+        List<Integer> holders = stopTheHoldersOfAFileOfThePast();
+        holders.forEach(this::sendAway);
+        cluster.wipe(holders.getLast());
+        cluster.start(holders.getLast());
+
+        assertStillDraining(holders.subList(0, 2));
+    }
+
+    @Test
+    void butOneWhoseDiskIsWholeMayPassOnTheFilesOfTheOtherTwo() {
+        List<Integer> holders = stopTheHoldersOfAFileOfThePast();
+        List<Path> past = cluster.files(holders.getFirst());
+        holders.forEach(this::sendAway);
+        cluster.start(holders.getLast());
+
+        await("the drain has ended", () -> dutyOf(holders.getFirst()) == Duty.DRAINED);
+        assertThat(past).isNotEmpty().allSatisfy(file -> assertThat(IntStream.range(0, 8)
+                        .filter(node -> !holders.contains(node) && holds(node, file)))
+                .hasSizeGreaterThanOrEqualTo(3));
+    }
+
+    /** Among eight nodes, so that all three may leave. */
+    private List<Integer> stopTheHoldersOfAFileOfThePast() {
         cluster.close();
         cluster = new StorageCluster(directory.resolve("eight"), 8);
-        cluster.catalog.apply(new Command.KeepPast()).orThrow();
         cluster.insert(0, cluster.create("t", 20), 0, 2000);
         cluster.awaitSettled();
+        cluster.awaitSwept();
+        cluster.catalog.apply(new Command.KeepPast()).orThrow();
+        List<Integer> holders = segments().getFirst().replicas();
+        holders.forEach(cluster::stop);
         cluster.catalog.apply(new Command.DropTable("t")).orThrow();
-        List.of(5, 6, 7)
-                .forEach(node -> cluster.catalog.apply(new Command.Drain(node)).orThrow());
-        cluster.stop(5);
-        cluster.stop(LEAVER);
+        return holders;
+    }
 
+    private void sendAway(int node) {
+        cluster.catalog.apply(new Command.Drain(node)).orThrow();
+    }
+
+    private void assertStillDraining(List<Integer> leavers) {
         letBeatsPass(400);
-        assertThat(duty()).isEqualTo(Duty.DRAINING);
+        assertThat(leavers).map(this::dutyOf).containsOnly(Duty.DRAINING);
     }
 
     /** Only the leaver has the file then, and no node that is up knows of it. */
@@ -282,42 +310,24 @@ class DrainTest {
 
     @Test
     void norWhileTwoLeaversAreOffAndTheThirdHolderWasWiped() {
-        cluster.close();
-        cluster = new StorageCluster(directory.resolve("eight"), 8);
-        cluster.insert(0, cluster.create("t", 20), 0, 2000);
-        cluster.awaitSettled();
-        cluster.catalog.apply(new Command.KeepPast()).orThrow();
-        List.of(5, LEAVER, 7).forEach(cluster::stop);
-        cluster.catalog.apply(new Command.DropTable("t")).orThrow();
-        cluster.wipe(7);
-        cluster.start(7);
-        List.of(5, LEAVER)
-                .forEach(node -> cluster.catalog.apply(new Command.Drain(node)).orThrow());
+        List<Integer> holders = stopTheHoldersOfAFileOfThePast();
+        cluster.wipe(holders.getLast());
+        cluster.start(holders.getLast());
+        holders.subList(0, 2).forEach(this::sendAway);
 
-        letBeatsPass(400);
-        assertThat(duty()).isEqualTo(Duty.DRAINING);
+        assertStillDraining(holders.subList(0, 2));
     }
 
     /** Every file that the old disk lacks has been retired, so it passes for whole. */
     @Test
     void norWhileTwoLeaversAreOffAndTheThirdHolderHasAnOldDisk() throws IOException {
-        cluster.close();
-        cluster = new StorageCluster(directory.resolve("eight"), 8);
-        cluster.insert(0, cluster.create("t", 20), 0, 2000);
-        cluster.awaitSettled();
-        await("its disk has a note", () -> Files.exists(cluster.folder(7).resolve("last-loss")));
-        cluster.catalog.apply(new Command.KeepPast()).orThrow();
-        List.of(5, LEAVER, 7).forEach(cluster::stop);
-        cluster.catalog.apply(new Command.DropTable("t")).orThrow();
-        startWithoutItsFiles(7);
-        List.of(5, LEAVER)
-                .forEach(node -> cluster.catalog.apply(new Command.Drain(node)).orThrow());
+        List<Integer> holders = stopTheHoldersOfAFileOfThePast();
+        startWithoutItsFiles(holders.getLast());
+        holders.subList(0, 2).forEach(this::sendAway);
 
-        letBeatsPass(400);
-        assertThat(duty()).isEqualTo(Duty.DRAINING);
+        assertStillDraining(holders.subList(0, 2));
     }
 
-    /** Expected to fail, and reported as skipped while it does. */
     @Test
     void norWhileBothOtherHoldersHaveOldDisks() throws IOException {
         cluster.catalog.apply(new Command.KeepPast()).orThrow();
@@ -336,7 +346,54 @@ class DrainTest {
         cluster.catalog.apply(new Command.Drain(LEAVER)).orThrow();
 
         letBeatsPass(400);
-        assumeThat(duty()).as("Known issue two-old-disks-end-a-drain").isEqualTo(Duty.DRAINING);
+        assertThat(duty()).isEqualTo(Duty.DRAINING);
+    }
+
+    /** No table listed the file when the window opened, nor does one now. */
+    @Test
+    void norForAFileThatCameAndWentWithinTheWindow() throws IOException {
+        cluster.awaitSwept();
+        cluster.catalog.apply(new Command.KeepPast()).orThrow();
+        List<Path> older = cluster.files(LEAVER);
+        cluster.insert(0, cluster.create("brief", 20), 0, 2000);
+        cluster.awaitSettled();
+        Segment file = cluster.content("brief").segments().stream()
+                .filter(segment -> segment.replicas().contains(LEAVER))
+                .findAny()
+                .orElseThrow();
+        Path name = Path.of(SegmentStore.fileName(file.id(), file.checksum()));
+        List<Integer> others = file.replicas().stream().filter(node -> node != LEAVER).toList();
+        file.replicas().forEach(cluster::stop);
+        cluster.catalog.apply(new Command.DropTable("brief")).orThrow();
+        for (int node : others) {
+            Files.delete(cluster.folder(node).resolve("segments").resolve(name));
+            cluster.start(node);
+        }
+        cluster.catalog.apply(new Command.Drain(LEAVER)).orThrow();
+
+        await("the leaver is empty", this::leaverIsEmpty);
+        letBeatsPass(400);
+        assertThat(duty()).isEqualTo(Duty.DRAINING);
+
+        cluster.start(LEAVER);
+        await("the leaver has passed it on", () -> othersThatHold(name) >= 3);
+        cluster.stop(LEAVER);
+        await("the drain has ended", () -> duty() == Duty.DRAINED);
+        assertThat(older).isNotEmpty().allMatch(kept -> othersThatHold(kept) >= 3);
+    }
+
+    @Test
+    void norWhileNoNodeCanSayWhichFilesThePastHas() {
+        cluster.catalog.apply(new Command.KeepPast()).orThrow();
+        cluster.catalog.isPastWithinReach = false;
+        cluster.stop(LEAVER);
+        drain();
+        await("the leaver is empty", this::leaverIsEmpty);
+        letBeatsPass(100);
+        assertThat(duty()).isEqualTo(Duty.DRAINING);
+
+        cluster.catalog.isPastWithinReach = true;
+        await("the drain has ended", () -> duty() == Duty.DRAINED);
     }
 
     /** As on a copy of its folder from before they were written. */
@@ -354,10 +411,11 @@ class DrainTest {
     }
 
     private long othersThatHold(Path file) {
-        return IntStream.range(0, LEAVER)
-                .filter(node ->
-                        Files.exists(cluster.folder(node).resolve("segments").resolve(file.getFileName())))
-                .count();
+        return IntStream.range(0, LEAVER).filter(node -> holds(node, file)).count();
+    }
+
+    private boolean holds(int node, Path file) {
+        return Files.exists(cluster.folder(node).resolve("segments").resolve(file.getFileName()));
     }
 
     /** What is left of those rows may be on the leaver's disk, so it must not be wiped yet. */
@@ -428,7 +486,11 @@ class DrainTest {
     }
 
     private Duty duty() {
-        return cluster.catalog.state().members().get(LEAVER).duty();
+        return dutyOf(LEAVER);
+    }
+
+    private Duty dutyOf(int node) {
+        return cluster.catalog.state().members().get(node).duty();
     }
 
     private List<Segment> segments() {

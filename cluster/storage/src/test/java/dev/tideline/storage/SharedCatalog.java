@@ -9,13 +9,17 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Retirements;
 import dev.tideline.catalog.state.Tip;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
@@ -24,6 +28,9 @@ import org.pcollections.TreePMap;
 
 /** The real catalog's rules without its consensus, so that tests can lose and delay commands at will. */
 final class SharedCatalog {
+    /** Short, so that a window has several. */
+    private static final int VERSIONS_IN_A_STRETCH = 5;
+
     final Set<Integer> up = ConcurrentHashMap.newKeySet();
 
     final Set<Integer> slowDisks = ConcurrentHashMap.newKeySet();
@@ -31,12 +38,16 @@ final class SharedCatalog {
     /** Nodes whose local copy stands still unless they read or submit. */
     final Set<Integer> lagging = ConcurrentHashMap.newKeySet();
 
+    /** Whether a node that has recorded the catalog's past is up. */
+    volatile boolean isPastWithinReach = true;
+
     /** Given a node and its command, an outcome to report in place of applying it, or null. */
     volatile BiFunction<Integer, Command, Outcome> interceptor = (_, _) -> null;
 
     private final Map<Integer, List<IntConsumer>> restartListeners = new ConcurrentHashMap<>();
     private final Map<Integer, FailedDisks> failedDisks = new ConcurrentHashMap<>();
     private final RecentDeletions deletions = new RecentDeletions();
+    private final NavigableMap<Long, List<Retirements.RetiredFile>> retiredBy = new ConcurrentSkipListMap<>();
     private volatile CatalogState state = CatalogState.EMPTY;
 
     /** The first version that each leadership logged. */
@@ -46,6 +57,7 @@ final class SharedCatalog {
     synchronized void goBackTo(CatalogState earlier) {
         long leader = leaders.lastEntry().getValue() + 1;
         leaders = leaders.headMap(earlier.version(), true).plus(earlier.version() + 1, leader);
+        retiredBy.tailMap(earlier.version(), false).clear();
         state = earlier;
     }
 
@@ -54,8 +66,7 @@ final class SharedCatalog {
     }
 
     synchronized void applyAfter(Duration time, Command deletesNothing) {
-        state = state.apply(deletesNothing, state.clockMillis() + time.toMillis())
-                .state();
+        moveTo(state.apply(deletesNothing, state.clockMillis() + time.toMillis()).state());
         deletions.add(state.version(), List.of());
     }
 
@@ -66,8 +77,15 @@ final class SharedCatalog {
     synchronized Outcome apply(Command command) {
         CatalogState.Step step = state.apply(command, 0);
         deletions.add(step.state().version(), step.deletions());
-        state = step.state();
+        moveTo(step.state());
         return step.outcome();
+    }
+
+    private void moveTo(CatalogState next) {
+        if (state.oldestKept() <= state.version()) {
+            retiredBy.put(next.version(), Retirements.between(state, next));
+        }
+        state = next;
     }
 
     /** For one run of a node. */
@@ -93,6 +111,13 @@ final class SharedCatalog {
             @Override
             public synchronized CatalogState local() {
                 return lagging.contains(node) ? seen : read();
+            }
+
+            @Override
+            public Optional<Retirements> retiredAfter(long version, long latest) {
+                long through = Math.min(latest, version + VERSIONS_IN_A_STRETCH);
+                return Optional.of(new Retirements(retiredBy.subMap(version, false, through, true).values().stream().flatMap(List::stream).toList(), through))
+                        .filter(_ -> isPastWithinReach);
             }
 
             @Override

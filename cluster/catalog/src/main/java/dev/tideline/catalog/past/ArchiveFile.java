@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ record ArchiveFile(long version, long timeOfDayMicros, long clockMillis) {
 
     /** The tip is that of the last entry. The first such piece has none, and gives the image's. */
     record Entries(List<byte[]> each, Tip tip) implements Piece {}
+
+    record Replayed(History history, boolean hasArrived) {}
 
     static Optional<ArchiveFile> named(String name) {
         return Optional.of(NAME.matcher(name))
@@ -60,6 +63,13 @@ record ArchiveFile(long version, long timeOfDayMicros, long clockMillis) {
 
     /** The catalog at that point, or at the latest version if that comes first. Empty if the file ends too soon to tell. */
     static Optional<History> replay(InputStream in, SoughtVersion point, long latest) throws IOException {
+        return replay(in, point, latest, (_, _) -> {})
+                .filter(Replayed::hasArrived)
+                .map(Replayed::history);
+    }
+
+    /** Likewise, but as far as the file goes. It shows each version with the next. */
+    static Optional<Replayed> replay(InputStream in, SoughtVersion point, long latest, BiConsumer<History, History> onStep) throws IOException {
         List<byte[]> image = new ArrayList<>();
         for (boolean isWhole = false; !isWhole; ) {
             if (!(piece(CheckedRecords.next(in)) instanceof ImagePart part)) {
@@ -75,11 +85,13 @@ record ArchiveFile(long version, long timeOfDayMicros, long clockMillis) {
             for (byte[] bytes : entries.each()) {
                 Entry entry = Entry.CODEC.decode(bytes);
                 if (history.version() == last || point.isBefore(history.version() + 1, entry.timeOfDayMicros())) {
-                    return Optional.of(history);
+                    return Optional.of(new Replayed(history, true));
                 }
-                history = history.apply(entry);
+                History next = history.apply(entry);
+                onStep.accept(history, next);
+                history = next;
             }
         }
-        return Optional.of(history).filter(reached -> reached.version() >= last);
+        return Optional.of(new Replayed(history, history.version() >= last));
     }
 }

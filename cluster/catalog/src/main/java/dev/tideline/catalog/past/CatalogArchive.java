@@ -4,6 +4,7 @@ import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.Retirements;
 import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.Heap;
@@ -17,6 +18,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -53,6 +55,11 @@ public final class CatalogArchive implements AutoCloseable {
     record Read(ArchiveFile file, long offset) implements Question {}
 
     private record Offer(int node, @Nullable ArchiveFile file) {}
+
+    private interface Reader<T> {
+        /** Empty if that file will not do. */
+        Optional<T> read(InputStream file) throws IOException;
+    }
 
     private record Made(SoughtVersion point, History history) {}
 
@@ -108,22 +115,24 @@ public final class CatalogArchive implements AutoCloseable {
         if (made != null && made.point().equals(point)) {
             return Optional.of(made.history().state());
         }
-        for (int round = 1; round <= ROUNDS; round++) {
-            CatalogState state = copy.state();
-            // The others may have been voters then.
-            Stream<Integer> nodes = round < ROUNDS
-                    ? state.voters().stream()
-                    : state.members().stream().map(Member::number);
-            History found =
-                    search(nodes.filter(isUp::test).toList(), point, latest).orElse(null);
-            if (found != null) {
-                if (found.version() < latest) {
-                    last.set(new Made(point, found));
-                }
-                return Optional.of(found.state());
-            }
-        }
-        return Optional.empty();
+        Optional<History> found = search(point, in -> ArchiveFile.replay(in, point, latest).filter(this::isOurs));
+        found.filter(history -> history.version() < latest).ifPresent(history -> last.set(new Made(point, history)));
+        return found.map(History::state);
+    }
+
+    /** As far as one file goes, and no further than {@code latest}. Blocks. Empty if no node that is up has recorded the next version. */
+    public Optional<Retirements> retiredAfter(long version, long latest) throws InterruptedException {
+        return search(SoughtVersion.exactly(version), in -> {
+            List<Retirements.RetiredFile> files = new ArrayList<>();
+            return ArchiveFile.replay(in, SoughtVersion.exactly(latest), latest, (before, after) -> {
+                        if (after.version() > version) {
+                            files.addAll(Retirements.between(before.state(), after.state()));
+                        }
+                    })
+                    .map(ArchiveFile.Replayed::history)
+                    .filter(reached -> reached.version() > version && isOurs(reached))
+                    .map(reached -> new Retirements(files, reached.version()));
+        });
     }
 
     @Override
@@ -131,8 +140,27 @@ public final class CatalogArchive implements AutoCloseable {
         thread.shutdownNow();
     }
 
+    private boolean isOurs(History past) {
+        return copy.history().lineage().holds(past.tip());
+    }
+
+    private <T> Optional<T> search(SoughtVersion point, Reader<T> reader) throws InterruptedException {
+        for (int round = 1; round <= ROUNDS; round++) {
+            CatalogState state = copy.state();
+            // The others may have been voters then.
+            Stream<Integer> nodes = round < ROUNDS
+                    ? state.voters().stream()
+                    : state.members().stream().map(Member::number);
+            Optional<T> found = search(nodes.filter(isUp::test).toList(), point, reader);
+            if (found.isPresent()) {
+                return found;
+            }
+        }
+        return Optional.empty();
+    }
+
     /** The quickest to answer is read first. */
-    private Optional<History> search(List<Integer> nodes, SoughtVersion point, long latest)
+    private <T> Optional<T> search(List<Integer> nodes, SoughtVersion point, Reader<T> reader)
             throws InterruptedException {
         BlockingQueue<Offer> offers = new LinkedBlockingQueue<>();
         for (int node : nodes) {
@@ -145,8 +173,7 @@ public final class CatalogArchive implements AutoCloseable {
             ArchiveFile file = offer.file();
             if (file != null) {
                 try (InputStream in = new RemoteFile(offer.node(), file)) {
-                    Optional<History> found = ArchiveFile.replay(in, point, latest)
-                            .filter(past -> copy.history().lineage().holds(past.tip()));
+                    Optional<T> found = reader.read(in);
                     if (found.isPresent()) {
                         return found;
                     }

@@ -29,7 +29,7 @@ public final class Drains {
     private final Pins pins;
     private final NoteRepair notes;
     private final RetiredRepair retired;
-    private Map<Command.FinishDrain, Long> emptyAtVersion = Map.of();
+    private Map<Command.FinishDrain, PastCensus> emptied = Map.of();
 
     public Drains(Catalog catalog, PeerHealth peers, Pins pins, NoteRepair notes, RetiredRepair retired) {
         this.retired = retired;
@@ -42,7 +42,7 @@ public final class Drains {
     public void finish() throws InterruptedException {
         boolean leads = catalog.leader().orElse(-1) == catalog.self();
         CatalogState state = catalog.local();
-        Map<Command.FinishDrain, Long> empty = new HashMap<>();
+        Map<Command.FinishDrain, PastCensus> empty = new HashMap<>();
         for (Member member : state.members()) {
             long began = member.postings().getLast().version();
             // An earlier write may yet commit copies there. The catalog itself guards against late moves and merges.
@@ -52,20 +52,20 @@ public final class Drains {
                     && holdsNothing(member.number(), state)
                     && fenceEarlierWrites(member, began, state)) {
                 var finish = new Command.FinishDrain(member.number(), began);
-                empty.put(finish, emptyAtVersion.getOrDefault(finish, state.version()));
+                empty.put(finish, emptied.getOrDefault(finish, retired.censusWithout(member.number(), state.version())));
             }
         }
-        emptyAtVersion = empty;
+        emptied = empty;
         for (var drain : empty.entrySet()) {
             Command.FinishDrain finish = drain.getKey();
-            long version = drain.getValue();
+            long version = drain.getValue().emptyAt();
             // A query with an older snapshot may still be reading its files.
             pins.wantHorizon(version);
             // One that is switched off before that leaves the past to the other holders, which must have made up for
             // it.
             if (catalog.isUp(finish.node())
                     ? finish.node() == catalog.self() && pins.horizonOfThoseHeard() >= version && notes.handOver()
-                    : retired.canDoWithout(finish.node(), version)) {
+                    : drain.getValue().isComplete()) {
                 catalog.submit(finish).orThrow();
                 LOG.info(
                         "Node {} is {}",

@@ -29,12 +29,10 @@ public final class Reconciler {
     private final Uploads uploads;
     private final SegmentStore store;
     private final Holdings holdings;
-    private final LastLoss lastLoss;
     private long checkedVersion = -1;
     private long checkedChanges = -1;
 
-    public Reconciler(Catalog catalog, PeerHealth peers, Uploads uploads, SegmentStore store, LastLoss lastLoss) {
-        this.lastLoss = lastLoss;
+    public Reconciler(Catalog catalog, PeerHealth peers, Uploads uploads, SegmentStore store) {
         this.catalog = catalog;
         this.peers = peers;
         this.uploads = uploads;
@@ -47,7 +45,6 @@ public final class Reconciler {
         CatalogState state = catalog.local();
         boolean checkAll = changes != checkedChanges;
         if (!checkAll && state.version() == checkedVersion) {
-            lastLoss.tend();
             return;
         }
         checkedChanges = -1; // If this fails, the next look is at everything.
@@ -67,16 +64,13 @@ public final class Reconciler {
         strikeOff(lost, 1);
         checkedVersion = state.version();
         checkedChanges = changes;
-        lastLoss.tend();
     }
 
     /** Only the part that reads no segment, for the node's start. */
     public synchronized void strikeOffMissing() {
         checkedChanges = -1;
         holdings.follow(catalog.local().snapshot());
-        lastLoss.noteStart();
         strikeOff(lacking(holdings.all()), 1);
-        lastLoss.tend();
     }
 
     /** The last record stays: the disk may only be unmounted, or the file partly readable. */
@@ -90,7 +84,6 @@ public final class Reconciler {
     private void strikeOff(List<Segment> lost, int fewest) {
         if (!lost.isEmpty()) {
             LOG.warn("{} of this node's copies are missing, damaged or on a failed disk", lost.size());
-            lastLoss.begin();
             List<ReplicaChange> changes = lost.stream()
                     .map(segment -> new ReplicaChange(segment.id(), List.of(), List.of(catalog.self()), fewest))
                     .toList();

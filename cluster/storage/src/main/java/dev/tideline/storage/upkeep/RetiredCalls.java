@@ -1,8 +1,6 @@
 package dev.tideline.storage.upkeep;
 
 import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.KeptPast;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.cluster.PeerHealth;
@@ -12,7 +10,6 @@ import dev.tideline.storage.upkeep.RetiredFiles.Retired;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,7 +34,7 @@ final class RetiredCalls {
 
     record SendCopies(List<Name> names) implements Request {}
 
-    /** If so the answer is {@link RetiredFiles#knownSince} and {@link RetiredFiles#startedAt}, and else it is empty. */
+    /** The answer is empty unless it can. */
     record CanDoWithout(int leaver, long version) implements Request {}
 
     record Held(List<Name> names, long horizon, long oldestAllowed) {}
@@ -110,42 +107,15 @@ final class RetiredCalls {
         return new Census(holders, silent, horizon, oldestAllowed);
     }
 
-    /**
-     * Whether every node that is up says so, and every file of the kept past has a holder among them that can speak for it. One that
-     * is down cannot, nor can one that has lost files, or is leaving and may be wiped. Any one that has restarted may have
-     * done so on an old disk. Blocks.
-     */
+    /** Whether every node that is up says so, of the files that it has. Blocks. */
     boolean canAllDoWithout(int leaver, long version) {
-        CatalogState state = catalog.local();
         byte[] request = REQUESTS.encode(new CanDoWithout(leaver, version));
-        Map<Integer, CompletableFuture<byte[]>> replies = new HashMap<>();
-        state.members().stream()
+        List<CompletableFuture<byte[]>> replies = catalog.local().members().stream()
                 .map(Member::number)
                 .filter(peers::isUp)
-                .forEach(node ->
-                        replies.put(node, calls.call(node, request, TIMEOUT).exceptionally(_ -> new byte[0])));
-        if (replies.values().stream().anyMatch(reply -> reply.join().length == 0)) {
-            return false;
-        }
-        long horizon = pins.horizonOfThoseHeard();
-        long unheard = state.members().stream()
-                .filter(member -> switch (member.duty()) {
-                    case ACTIVE ->
-                        !replies.containsKey(member.number())
-                                || ByteBuffer.wrap(replies.get(member.number()).join())
-                                                .getLong()
-                                        > horizon;
-                    case DRAINING -> true;
-                    case DRAINED -> false;
-                })
-                .count();
-        boolean oneMayBeOld = replies.entrySet().stream()
-                .filter(reply -> state.members().get(reply.getKey()).isActive())
-                .map(reply -> ByteBuffer.wrap(reply.getValue().join()))
-                .anyMatch(versions -> versions.getLong() <= horizon && versions.getLong() > horizon);
-        return unheard + (oneMayBeOld ? 1 : 0) < catalog.copies()
-                || horizon >= version
-                || KeptPast.window(state).isZero();
+                .map(node -> calls.call(node, request, TIMEOUT).exceptionally(_ -> new byte[0]))
+                .toList();
+        return replies.stream().allMatch(reply -> reply.join().length > 0);
     }
 
     /** Does not wait. The holder sends them to this node soon, if it can. */
@@ -163,15 +133,8 @@ final class RetiredCalls {
                 yield ANSWERS.encode(new Held(
                         held.stream().map(Retired::name).toList(), pins.horizonOfThoseHeard(), pins.oldestAllowed()));
             }
-            case CanDoWithout(int leaver, long version) -> {
-                long horizon = pins.horizonOfThoseHeard();
-                yield files.canDoWithout(leaver, version, horizon)
-                        ? ByteBuffer.allocate(2 * Long.BYTES)
-                                .putLong(files.knownSince(horizon))
-                                .putLong(files.startedAt())
-                                .array()
-                        : new byte[0];
-            }
+            case CanDoWithout(int leaver, long version) ->
+                new byte[files.canDoWithout(leaver, version, pins.horizonOfThoseHeard()) ? 1 : 0];
             case SendCopies(List<Name> names) -> {
                 onWanted.accept(from, names);
                 yield new byte[0];

@@ -43,15 +43,13 @@ public final class RetiredFiles {
 
     private final NodeEvents events;
     private final SegmentStore store;
-    private final LastLoss lastLoss;
     private final IntSupplier copies;
     private final Map<Name, Entry> entries = new ConcurrentHashMap<>();
 
     /** All that were retired by this version are known here. */
     private volatile long completeThrough;
 
-    public RetiredFiles(NodeEvents events, SegmentStore store, LastLoss lastLoss, IntSupplier copies) {
-        this.lastLoss = lastLoss;
+    public RetiredFiles(NodeEvents events, SegmentStore store, IntSupplier copies) {
         this.copies = copies;
         this.events = events;
         this.store = store;
@@ -83,17 +81,6 @@ public final class RetiredFiles {
                 && events.isLeaving(leaver)
                 && doubted(horizon).stream()
                         .noneMatch(file -> isSoundHere(file.name()) && mayHold(leaver, file.name()));
-    }
-
-    /** This node can speak for all its files that were retired after this version. */
-    long knownSince(long horizon) {
-        return doubted(horizon).stream().allMatch(file -> isSoundHere(file.name()))
-                ? lastLoss.madeUpForAt()
-                : LastLoss.OPEN;
-    }
-
-    long startedAt() {
-        return lastLoss.startedAt();
     }
 
     void forgetDeleted() {

@@ -94,9 +94,8 @@ public final class RetiredRepair {
         return holders;
     }
 
-    /** For a leaver that is down: whether the files that were retired by that version have all their copies elsewhere. Blocks. */
-    boolean canDoWithout(int leaver, long version) {
-        return calls.canAllDoWithout(leaver, version);
+    PastCensus censusWithout(int leaver, long emptyAt) {
+        return new PastCensus(catalog, peers, pins, calls, leaver, emptyAt);
     }
 
     /** The segments here that only the kept past needs, and that may have too few copies. Any thread may call. */
