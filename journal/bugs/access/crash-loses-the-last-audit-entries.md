@@ -2,17 +2,28 @@
 
 Status: open
 
-In short: a killed process now loses about 20 ms of them, but a power cut or a lost disk still loses five seconds.
+In short: no entry is recorded twice, and a crash or a power cut loses about 20 ms of them. A lost disk still loses five seconds.
 
 2027-01-10. Listed by an independent model review of the known bugs.
 
-**Cause.** Entries of reads, writes and logins waited in memory for the next batch.
+**Cause.** Entries of reads, writes and logins waited in memory for the next batch. A first fix appended them to a file in `unsaved-audit/`, but did not sync it, and a batch whose outcome was unknown was simply written again.
 
-**Mended.** A thread appends them to the node's file in `unsaved-audit/`, without constants, at most every 20 ms. The file is begun anew after each batch, and the next start saves what is left. No statement waits for it.
+**Mended.** A thread appends and syncs them, without constants. It then rests for 20 ms, or for four times as long as that took. No statement waits for it.
+Each run of a node numbers its entries, and a batch's commit moves that run's count in the catalog (`AuditProgress`). It is refused if the count has passed its first entry. So any batch, or any old file, can be sent again, even while an earlier try is still on its way.
+That replaces the separate path of a node that stops, with its load id.
 
-**Left.** The file is not synced, and has one copy. To outlast the machine, an entry would have to be on three nodes before its statement's first row is sent. Every lookup would then cost a commit, and no query could run without a quorum. PostgreSQL does not sync its log either.
-A crash between a batch's commit and the file's renewal records that batch twice. A load id for each batch would prevent that, at three million ids a day on 200 nodes.
+| against doubles | verdict |
+|---|---|
+| A load id for each batch | Three million ids a day on 200 nodes, each kept for a week. |
+| Look for the batch in the table | A try that is still on its way would be missed, and a lost file of the trail would stop it. |
+| A count among the users' settings | Each batch would then be a definition, and could not share a commit. |
+| **A count of its own, as a source has offsets** | The catalog keeps 16 runs of each node. A disk from before those would repeat the five seconds in its file. |
 
-**Cost.** While the trail is on, one unsynced append for each statement, and at most 50 a second. Each text is scanned for constants twice.
+**What cannot be mended.** The file has one copy. For an entry to outlast the machine, it would have to be on other nodes before its statement's first row is sent: whatever is sent sooner can be read and then go unrecorded.
+Every lookup would then wait for three disks, and the statement in `norDoesTheLossOfItsFile`, which fails because three nodes are down, could not even report that. Shorter batches would shrink the five seconds, but not end them, at a commit each.
 
-**Tests.** `AuditTest.aCrashLosesNoEntryThatWaitedToBeSaved`. `norDoesTheLossOfItsFile` is expected to fail.
+**No double.** A write that a slow gateway passed on and then gave up has [a row for that try](passed-write-has-no-address-in-the-audit.md), with `57014`, beside the one that was saved. Both ran.
+
+**Cost.** While the trail is on and statements run, up to 50 syncs a second on the node's main disk, and at most a fifth of that disk's time. One more step in each batch's commit, and a new part of the catalog's image, in revision 14.
+
+**Tests.** `AuditTest.aCrashLosesNoEntryThatWaitedToBeSaved` and `norIsOneThatWasSavedBeforeTheCrashRecordedAgain`, `AuditProgressTest` and `UnsavedAuditTest`. `norDoesTheLossOfItsFile` is expected to fail.

@@ -4,7 +4,7 @@ Status: fixed
 
 In short: a node whose old disk lacked only retired files passed for a witness.
 
-2027-01-10. Found by an independent model review of [the fix for a wiped holder](wiped-holder-ends-the-drains-of-the-last-holders.md).
+2027-01-10. Found by an independent model review of [the fix for a wiped holder](wiped-holder-ends-the-drains-of-the-last-holders.md). [A census](two-old-disks-end-a-drain.md) has since replaced this rule.
 
 **How it showed.** A table was loaded and truncated. One holder came back with its folder from before the load. The other two were off, and became `drained`. Once they were wiped, `AS OF` got 58000.
 

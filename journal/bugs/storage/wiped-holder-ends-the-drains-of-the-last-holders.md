@@ -4,7 +4,7 @@ Status: fixed
 
 In short: any node that stayed and was up counted as a witness, whatever had become of its disk.
 
-2027-01-10. Left open by [the fix for an emptied leaver](emptied-leaver-ends-the-drains-of-the-last-holders.md).
+2027-01-10. Left open by [the fix for an emptied leaver](emptied-leaver-ends-the-drains-of-the-last-holders.md). [A census](two-old-disks-end-a-drain.md) has since replaced this rule.
 
 **How it showed.** Two leavers were off, and the third holder of a file of the kept past came back empty. Both drains ended. So did that of a single leaver, beside two emptied nodes: two lost disks, which are promised to be safe.
 

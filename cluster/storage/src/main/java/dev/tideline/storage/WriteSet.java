@@ -341,6 +341,12 @@ public final class WriteSet implements AutoCloseable {
         steps.add(step);
     }
 
+    /** Has the commit be refused if any of these entries is in the audit trail already. */
+    public void countAudited(TransactionStep.CountAudited step) {
+        expectations.flush();
+        steps.add(step);
+    }
+
     /** Adds segments that have been synced under this transaction's upload. */
     public void append(Table table, List<Segment> segments, RowChecksum rows) {
         steps.add(new Append(table.id(), segments));

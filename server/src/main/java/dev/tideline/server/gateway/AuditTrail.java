@@ -9,16 +9,14 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.Limit;
-import dev.tideline.catalog.state.LoadClaim;
 import dev.tideline.catalog.state.ObjectChange;
-import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.Logins;
+import dev.tideline.server.gateway.UnsavedAudit.Entries;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.StatementTrace;
@@ -32,11 +30,11 @@ import dev.tideline.storage.WriteSet;
 import dev.tideline.storage.stream.WriterPace;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +58,13 @@ public final class AuditTrail {
     private static final Logger LOG = LoggerFactory.getLogger(AuditTrail.class);
     private static final Duration WRITE_EVERY = Duration.ofSeconds(5);
     private static final Duration BETWEEN_NOTES = Duration.ofMillis(20);
+
+    /** So the syncs take at most a fifth of a slow disk's time. */
+    private static final int RESTS_FOR_A_NOTE = 4;
+
+    /** They have at most 18 digits. */
+    private static final long RUN_IDS = 1L << 59;
+
     private static final int LONGEST_TEXT = 2000;
 
     /** An entry with more goes on in further rows. */
@@ -74,9 +79,6 @@ public final class AuditTrail {
     /** Who began a statement, and when. */
     record Origin(Account account, int pid, Instant at, Duration keptFor) {}
 
-    /** The first so many that wait, and the count of those dropped, as they are stored. */
-    private record Unsaved(List<AuditEvent> rows, int waiting, long lost, long edits) {}
-
     private final Catalog catalog;
     private final Storage storage;
     private final Tallies tallies;
@@ -90,19 +92,16 @@ public final class AuditTrail {
     private volatile @Nullable UnsavedAudit files;
     private volatile boolean isStopping;
 
-    /** Held while the file is written, and guards what it holds. */
+    /** Held while the file is written. */
     private final ReentrantLock keeping = new ReentrantLock();
 
-    private @Nullable Unsaved kept;
+    private final long run = new SecureRandom().nextLong(RUN_IDS);
 
-    // Guarded by this. The bytes count a batch that is being written too.
+    // Guarded by this. A batch that is being written still waits.
     private final Deque<AuditEvent> waiting = new ArrayDeque<>();
+    private long firstWaiting;
     private long bytes;
     private long lost;
-    private long edits;
-
-    /** How many of the first that wait are in the file. Negative if that holds anything else. */
-    private int noted;
 
     AuditTrail(Catalog catalog, Storage storage, Tallies tallies) {
         this.catalog = catalog;
@@ -150,10 +149,14 @@ public final class AuditTrail {
     /** On a thread of its own, so that neither a statement nor a batch waits for the disk. */
     private void keepNoting() {
         try {
-            while (!isStopping) {
+            while (true) {
                 hasNews.acquire();
                 hasNews.drainPermits();
-                Thread.sleep(note() ? BETWEEN_NOTES : WRITE_EVERY);
+                long startNanos = System.nanoTime();
+                long restNanos = note() ? RESTS_FOR_A_NOTE * (System.nanoTime() - startNanos) : Long.MAX_VALUE;
+                if (!isStopping || restNanos == Long.MAX_VALUE) {
+                    Thread.sleep(Duration.ofNanos(Math.clamp(restNanos, BETWEEN_NOTES.toNanos(), WRITE_EVERY.toNanos())));
+                }
             }
         } catch (InterruptedException _) {
             // The process is ending.
@@ -164,38 +167,39 @@ public final class AuditTrail {
     private boolean note() {
         keeping.lock();
         try {
-            if (!isStopping) {
-                boolean areMore;
-                List<AuditEvent> news;
-                synchronized (this) {
-                    areMore = noted >= 0;
-                    news = waiting.reversed().stream()
-                            .limit(waiting.size() - Math.max(0, noted))
-                            .toList()
-                            .reversed();
-                    noted = waiting.size();
-                }
-                requireNonNull(files).note(withoutConstants(news), areMore);
+            UnsavedAudit file = requireNonNull(files);
+            long first;
+            Entries news;
+            synchronized (this) {
+                first = firstWaiting;
+                news = waitingFrom(file.wantedFrom(first));
             }
+            file.keep(first, withoutConstants(news));
             return true;
         } catch (IOException | RuntimeException | OutOfMemoryError failure) {
             LOG.warn("A crash would lose the unsaved audit entries: {}", failure.toString());
-            noteAllAgain();
+            hasNews.release();
             return false;
         } finally {
             keeping.unlock();
         }
     }
 
-    private synchronized void noteAllAgain() {
-        noted = -1;
-        hasNews.release();
+    private synchronized Entries waitingFrom(long number) {
+        return new Entries(
+                run,
+                number,
+                waiting.reversed().stream()
+                        .limit(firstWaiting + waiting.size() - number)
+                        .toList()
+                        .reversed());
     }
 
-    /** From now on all that waits is synced to this node's disk, since the others may stop first, and this one may be killed. Blocks. */
+    /** Syncs all that waits to this node's disk, and from now on with no rest, since the others may stop first. Blocks. */
     public void keepOnDisk() {
         isStopping = true;
-        keepUnsaved();
+        admitLosses();
+        var _ = note();
     }
 
     /** Saves all that waits, for a node that is stopping. */
@@ -346,11 +350,11 @@ public final class AuditTrail {
         return event.withText(Statements.withoutConstants(event.text()));
     }
 
-    private static List<AuditEvent> withoutConstants(List<AuditEvent> events) {
+    private static Entries withoutConstants(Entries entries) {
         Map<String, String> shapes = new HashMap<>();
-        return events.stream()
+        return new Entries(entries.run(), entries.first(), entries.events().stream()
                 .map(event -> event.withText(shapes.computeIfAbsent(event.text(), Statements::withoutConstants)))
-                .toList();
+                .toList());
     }
 
     /** From a day up it ends at midnight, so that the rows of a whole day go at once. */
@@ -371,36 +375,32 @@ public final class AuditTrail {
     }
 
     private synchronized void add(AuditEvent event) {
-        edits++;
-        if (isStopping) {
-            Thread.startVirtualThread(this::keepUnsaved);
-        }
         if (bytes + bytesOf(event) > MOST_BYTES) {
             lost++;
             tallies.auditLost().increment();
             return;
         }
+        enqueue(event);
+        if (bytes > MOST_BYTES / 4 && isCrowded.availablePermits() == 0) {
+            isCrowded.release();
+        }
+    }
+
+    /** The entry that counts those dropped needs no room. */
+    private synchronized void admitLosses() {
+        if (lost > 0) {
+            enqueue(lostEvent(lost, endOf(Instant.now(), keptFor())));
+            lost = 0;
+        }
+    }
+
+    private synchronized void enqueue(AuditEvent event) {
         waiting.add(event);
         if (hasNews.availablePermits() == 0) {
             hasNews.release();
         }
         bytes += bytesOf(event);
         tallies.auditWaiting().increment();
-        if (bytes > MOST_BYTES / 4 && isCrowded.availablePermits() == 0) {
-            isCrowded.release();
-        }
-    }
-
-    private Unsaved unsaved() {
-        Unsaved raw;
-        synchronized (this) {
-            raw = new Unsaved(List.copyOf(waiting), waiting.size(), lost, edits);
-        }
-        List<AuditEvent> rows = new ArrayList<>(withoutConstants(raw.rows()));
-        if (raw.lost() > 0) {
-            rows.add(lostEvent(raw.lost(), endOf(Instant.now(), keptFor())));
-        }
-        return new Unsaved(rows, raw.waiting(), raw.lost(), raw.edits());
     }
 
     private AuditEvent lostEvent(long rows, long keptUntilMicros) {
@@ -420,79 +420,45 @@ public final class AuditTrail {
                 keptUntilMicros);
     }
 
-    private synchronized boolean isCurrent(Unsaved batch) {
-        return batch.edits() == edits;
-    }
-
-    /** Returns what the file holds now, unless the disk has failed. */
-    private Unsaved keepUnsaved() {
-        keeping.lock();
-        try {
-            if (kept == null || !isCurrent(kept)) {
-                kept = unsaved();
-                try {
-                    requireNonNull(files).keep(kept.rows());
-                } catch (IOException failure) {
-                    LOG.warn("Could not keep the unsaved audit entries for the next start: {}", failure.toString());
-                }
-            }
-            return kept;
-        } finally {
-            keeping.unlock();
-        }
-    }
-
-    /** While the node runs, a batch whose outcome is unknown is written again: an entry twice is better than none. */
     private void writeBatch() {
-        boolean isLast = isStopping;
-        Unsaved batch = isLast ? keepUnsaved() : unsaved();
-        if (batch.rows().isEmpty()) {
+        Entries batch;
+        synchronized (this) {
+            admitLosses();
+            batch = waitingFrom(firstWaiting);
+        }
+        if (batch.events().isEmpty()) {
             return;
         }
-        if (isLast) {
-            saveOnce(batch.rows());
-        } else {
-            try (WriteSet write = storage.begin()) {
-                append(batch.rows(), write, catalog.local());
-                write.commit(Optional.empty(), new WriterPace()).orThrow();
-            }
-        }
+        saveOnce(withoutConstants(batch));
         synchronized (this) {
-            for (int index = 0; index < batch.waiting(); index++) {
+            for (; firstWaiting < batch.end(); firstWaiting++) {
                 bytes -= bytesOf(waiting.remove());
             }
-            noteAllAgain();
-            lost -= batch.lost();
-            edits++;
         }
-        tallies.auditWaiting().add(-batch.waiting());
-        if (isStopping) {
-            keepUnsaved();
-        }
+        hasNews.release();
+        tallies.auditWaiting().add(-batch.events().size());
     }
 
     private void writeThoseOfEarlierRuns() throws IOException {
-        requireNonNull(files).saveEarlier(events -> {
-            if (!events.isEmpty() && catalog.local().table(AuditTable.STORED).isPresent()) {
-                saveOnce(events);
+        requireNonNull(files).saveEarlier(entries -> {
+            if (catalog.local().table(AuditTable.STORED).isPresent()) {
+                saveOnce(entries);
             }
         });
     }
 
-    /** Not by the table's stream, whose node may be stopping too. */
-    private void saveOnce(List<AuditEvent> events) {
+    /** An earlier try may have saved the first of them. If this node has yet to hear of that, it is refused, and so hears. */
+    private void saveOnce(Entries entries) {
+        CatalogState state = catalog.local();
+        long from = Math.max(entries.first(), state.audited().savedBy(catalog.self(), entries.run()));
+        if (from >= entries.end()) {
+            return;
+        }
         try (WriteSet write = storage.begin()) {
-            CatalogState state = catalog.local();
-            append(events, write, state);
-            // The id itself stands for the rows.
-            var trail = new LoadClaim.Target(
-                    state.table(AuditTable.STORED).orElseThrow().table(), RowChecksum.EMPTY);
-            Outcome outcome = write.commit(Optional.of(
-                    new LoadClaim(UnsavedAudit.loadIdOf(events), Grantees.BUILT_IN, List.of(trail), false)));
-            // A repeat is refused once retention has taken any row from the table.
-            if (!(outcome instanceof Outcome.Refused refused && refused.state() == SqlState.UNIQUE_VIOLATION)) {
-                outcome.orThrow();
-            }
+            write.countAudited(new TransactionStep.CountAudited(catalog.self(), entries.run(), from, entries.end()));
+            append(entries.events().stream().skip(from - entries.first()).toList(), write, state);
+            // The node of the table's stream may be stopping too.
+            (isStopping ? write.commit() : write.commit(Optional.empty(), new WriterPace())).orThrow();
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.tideline.server.gateway;
 
 import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
 
 import dev.tideline.catalog.past.CheckedRecords;
 import dev.tideline.catalog.state.AuditEvent;
@@ -18,53 +17,72 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The audit entries that a node has not saved yet. It may crash, and when all nodes stop at once, the last find no three replicas. So
- * each run of a node has them in a file, and the next saves what is left there.
+ * each run of a node has them in a synced file, and the next saves what is left there. A file that outlasts its use does no harm.
  */
 final class UnsavedAudit {
     private static final Codec<AuditEvent> EVENTS = Codec.stored(AuditEvent.class);
     private static final String ENDING = ".audit";
+    private static final Pattern NAME = Pattern.compile("(\\d{1,18})_(\\d{1,18})\\.audit");
+
+    /** Some entries of one run, numbered from {@code first}. */
+    record Entries(long run, long first, List<AuditEvent> events) {
+        long end() {
+            return first + events.size();
+        }
+    }
 
     private final Path folder;
-    private final Path own;
     private final Deque<Path> earlier = new ArrayDeque<>();
+
+    // For one thread at a time. This run's file, the number of its first entry, and that of the next. Zero if its end may be torn.
+    private @Nullable Path own;
+    private long first;
+    private long end;
 
     UnsavedAudit(Path nodeFolder) {
         this.folder = nodeFolder.resolve("unsaved-audit");
-        this.own = folder.resolve(UUID.randomUUID() + ENDING);
         Stream.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]))
                 .filter(name -> name.endsWith(ENDING))
                 .forEach(name -> earlier.add(folder.resolve(name)));
     }
 
-    /** In place of those that this run has kept so far. For one thread at a time. */
-    void keep(List<AuditEvent> events) throws IOException {
-        if (events.isEmpty()) {
-            DurableFiles.delete(own);
-        } else {
-            DurableFiles.createFolders(folder);
-            DurableFiles.replace(own, encode(events));
-        }
+    /** The number from which {@link #keep} wants the entries, given that of the first that is unsaved. */
+    long wantedFrom(long firstUnsaved) {
+        return firstUnsaved == first ? Math.max(first, end) : firstUnsaved;
     }
 
-    /** Likewise, but it is not synced, and so outlasts only the process. */
-    void note(List<AuditEvent> events, boolean areMore) throws IOException {
-        if (!areMore) {
-            Files.deleteIfExists(own);
+    /** Adds them to the file, or puts them in its place if they do not carry it on. */
+    void keep(long firstUnsaved, Entries news) throws IOException {
+        end = 0;
+        if (own != null && news.first() > firstUnsaved) {
+            if (!news.events().isEmpty()) {
+                DurableFiles.sync(Files.write(own, encode(news.events()), APPEND));
+            }
+        } else {
+            Path file = null;
+            if (!news.events().isEmpty()) {
+                file = DurableFiles.createFolders(folder).resolve(news.run() + "_" + news.first() + ENDING);
+                DurableFiles.replace(file, encode(news.events()));
+            }
+            if (own != null && !own.equals(file)) {
+                Files.deleteIfExists(own);
+            }
+            own = file;
+            first = firstUnsaved;
         }
-        if (!events.isEmpty()) {
-            DurableFiles.createFolders(folder);
-            Files.write(own, encode(events), CREATE, APPEND);
-        }
+        end = news.end();
     }
 
     /** Deletes each file of an earlier run once it has been saved. After the last, it never waits for the disk. For one thread at a time. */
-    void saveEarlier(Consumer<List<AuditEvent>> save) throws IOException {
+    void saveEarlier(Consumer<Entries> save) throws IOException {
         while (!earlier.isEmpty()) {
             Path file = earlier.element();
             if (Files.exists(file)) {
@@ -75,20 +93,19 @@ final class UnsavedAudit {
         }
     }
 
-    /** As far as the file is sound. */
-    private static List<AuditEvent> read(Path file) throws IOException {
+    /** As far as the file is sound. One with no numbers in its name is a run of its own. */
+    private static Entries read(Path file) throws IOException {
         List<AuditEvent> events = new ArrayList<>();
         try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
             for (byte[] body = CheckedRecords.next(in); body.length > 0; body = CheckedRecords.next(in)) {
                 events.add(EVENTS.decode(body));
             }
         }
-        return events;
-    }
-
-    /** The same at the stop and at the next start, so that a commit whose answer was lost is not made twice. */
-    static String loadIdOf(List<AuditEvent> events) {
-        return "system.audit " + UUID.nameUUIDFromBytes(encode(events));
+        String name = file.toFile().getName();
+        Matcher numbers = NAME.matcher(name);
+        return numbers.matches()
+                ? new Entries(Long.parseLong(numbers.group(1)), Long.parseLong(numbers.group(2)), events)
+                : new Entries(name.hashCode(), 0, events);
     }
 
     private static byte[] encode(List<AuditEvent> events) {

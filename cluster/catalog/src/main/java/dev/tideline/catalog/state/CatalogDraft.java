@@ -31,6 +31,7 @@ final class CatalogDraft {
     SavedLoads savedLoads;
     SettledMembers settled;
     Sources sources;
+    AuditProgress audited;
 
     /** Whose command it is. The cluster's own commands are as the operator's of an earlier release. */
     Rights rights = Rights.OPERATOR;
@@ -57,6 +58,7 @@ final class CatalogDraft {
         this.uploads = before.uploads();
         this.settled = before.settled;
         this.sources = before.sources();
+        this.audited = before.audited();
         this.loads = before.loads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
         this.savedLoads = before.savedLoads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
     }
@@ -84,7 +86,8 @@ final class CatalogDraft {
                 users,
                 registry,
                 settled,
-                sources);
+                sources,
+                audited);
     }
 
     /** For a table, a user or any other object that this command makes. */

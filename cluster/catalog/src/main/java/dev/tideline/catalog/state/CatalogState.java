@@ -28,7 +28,8 @@ public final class CatalogState {
             Users.NONE,
             Registry.EMPTY,
             SettledMembers.NONE,
-            Sources.NONE);
+            Sources.NONE,
+            AuditProgress.NONE);
 
     /** A state, the outcome of the command that led to it, and what that deleted, inserted and dropped. */
     public record Step(
@@ -52,6 +53,7 @@ public final class CatalogState {
     final SavedLoads savedLoads;
     final SettledMembers settled;
     private final Sources sources;
+    private final AuditProgress audited;
 
     private volatile Snapshot snapshot;
 
@@ -69,7 +71,8 @@ public final class CatalogState {
             Users users,
             Registry registry,
             SettledMembers settled,
-            Sources sources) {
+            Sources sources,
+            AuditProgress audited) {
         this.identity = identity;
         this.version = version;
         this.clockMillis = clockMillis;
@@ -84,6 +87,7 @@ public final class CatalogState {
         this.registry = registry;
         this.settled = settled;
         this.sources = sources;
+        this.audited = audited;
     }
 
     /** The next version. The same on every node, since it depends on nothing but its arguments. */
@@ -132,6 +136,10 @@ public final class CatalogState {
     /** When, by {@link #clockMillis}, a session last wrote to the table under LOCK TABLE. Each such commit raises it, from zero. */
     public long lastLockedWrite(long table) {
         return registry.lockedWrites().getOrDefault(table, 0L);
+    }
+
+    public AuditProgress audited() {
+        return audited;
     }
 
     public Sources sources() {

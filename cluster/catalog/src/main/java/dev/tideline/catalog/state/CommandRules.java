@@ -84,6 +84,7 @@ final class CommandRules {
         draft.identity = before.identity();
         draft.members = before.members();
         draft.settled = before.settled;
+        draft.audited = before.audited();
         draft.uploads = CatalogState.EMPTY.uploads();
         draft.views = content.views.withLossAt(version);
         draft.registry = content.registry.after(new Restoration(

@@ -21,6 +21,7 @@ public record CommitMember(long id, long since, Command command) {
 
     private static boolean admits(TransactionStep step) {
         return (step instanceof TransactionStep.Append && step.segments().isEmpty())
+                || step instanceof TransactionStep.CountAudited
                 || step instanceof TransactionStep.Expect(Premise.SameMeaning _)
                 || step instanceof TransactionStep.Expect(Premise.Granted _)
                 || step instanceof TransactionStep.Expect(Premise.GrantedColumn _)

@@ -54,6 +54,7 @@ record CommitRules(CatalogDraft draft, DefinitionRules definitions, UploadRules 
             }
             case TransactionStep.Expect(Premise premise) -> requireStillTrue(premise);
             case TransactionStep.Advance advance -> new SourceRules(draft).advance(advance);
+            case TransactionStep.CountAudited batch -> draft.audited = draft.audited.after(batch);
             case TransactionStep.Delete delete -> {
                 requireWritable(delete.table());
                 new DeleteRules(draft).apply(delete);

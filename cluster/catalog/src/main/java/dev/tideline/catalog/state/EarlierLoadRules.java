@@ -62,7 +62,7 @@ final class EarlierLoadRules {
             case TransactionStep.Append append -> Stream.of(append.table());
             case TransactionStep.Delete delete -> Stream.of(delete.table());
             case Define define -> define.displaced();
-            case TransactionStep.Expect _, TransactionStep.Advance _ -> Stream.empty();
+            case TransactionStep.Expect _, TransactionStep.Advance _, TransactionStep.CountAudited _ -> Stream.empty();
         };
     }
 

@@ -36,7 +36,8 @@ record Image(
         @Since(6) Optional<Registry> registry,
         @Since(9) Optional<Timeline> timeline,
         @Since(13) List<SettledMembers.Settled> settled,
-        @Since(14) Optional<Sources> sources) {
+        @Since(14) Optional<Sources> sources,
+        @Since(14) Optional<AuditProgress> audited) {
     private static final Codec<Image> CODEC = Codec.stored(Image.class);
 
     record TableImage(
@@ -110,7 +111,8 @@ record Image(
                 Optional.of(state.registry),
                 Optional.of(history.timeline()).filter(kept -> !kept.equals(Timeline.EMPTY)),
                 state.settled.stored(),
-                Optional.of(state.sources()).filter(kept -> !kept.equals(Sources.NONE)));
+                Optional.of(state.sources()).filter(kept -> !kept.equals(Sources.NONE)),
+ Optional.of(state.audited()).filter(kept -> !kept.equals(AuditProgress.NONE)));
     }
 
     private History toHistory(Iterator<byte[]> parts) {
@@ -140,7 +142,8 @@ record Image(
                 users,
                 registry.orElse(Registry.EMPTY),
                 SettledMembers.of(settled),
-                sources.orElse(Sources.NONE));
+                sources.orElse(Sources.NONE),
+ audited.orElse(AuditProgress.NONE));
         return new History(
                 state,
                 remembered,

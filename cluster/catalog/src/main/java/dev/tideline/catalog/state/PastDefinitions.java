@@ -59,6 +59,7 @@ public final class PastDefinitions {
                 users,
                 registry,
                 later.settled,
-                later.sources());
+                later.sources(),
+ later.audited());
     }
 }

@@ -25,7 +25,7 @@ public sealed interface TransactionStep {
             switch (step) {
                 case Append append -> tables.add(append.table());
                 case Delete delete -> tables.add(delete.table());
-                case Define _, Expect _, Advance _ -> {}
+                case Define _, Expect _, Advance _, CountAudited _ -> {}
             }
         }
         return tables;
@@ -68,6 +68,10 @@ public sealed interface TransactionStep {
         /** Of one partition. */
         public record Move(int partition, long from, TopicOffsets.Position to) {}
     }
+
+    /** Says which of a run's entries the transaction adds to the audit trail, without {@code to}. See {@link AuditProgress}. */
+    @Since(14)
+    record CountAudited(int node, long run, long from, long to) implements TransactionStep {}
 
     /** A file with those rows that stay of a segment which a {@link Delete} strikes off. It takes that one's place. */
     record Copy(long original, Segment segment) {}

@@ -115,7 +115,8 @@ class LoadRulesTest {
                 state.users(),
                 state.registry,
                 state.settled,
-                state.sources());
+                state.sources(),
+ state.audited());
         assertThat(verdict(loaded.apply(load("one more", 1, "t", 0), 0).outcome()))
                 .isEqualTo("saved");
     }

@@ -206,6 +206,28 @@ class AuditTest {
         await("SELECT 1 FROM system.audit WHERE text = 'SELECT (TABLE pay), ? AS before_the_crash'");
     }
 
+    /** As after a crash between a batch's commit and the renewal of the file. */
+    @Test
+    void norIsOneThatWasSavedBeforeTheCrashRecordedAgain() throws SQLException, IOException {
+        Map<Path, byte[]> kept;
+        try (Connection last = cluster.connect(4)) {
+            kept = filesAfterAQueryThatCannotBeSaved(last, "saved_before");
+        } finally {
+            cluster.restart();
+        }
+        String entries = "SELECT at FROM system.audit WHERE text LIKE '%AS saved_before'";
+        await(entries);
+        cluster.kill(4);
+        for (var file : kept.entrySet()) {
+            Files.write(file.getKey(), file.getValue());
+        }
+        cluster.restart();
+        while (kept.keySet().stream().anyMatch(Files::exists)) {
+            pause();
+        }
+        assertThat(cluster.query(0, entries)).hasSize(1);
+    }
+
     @Test
     @KnownIssue(name = "crash-loses-the-last-audit-entries", failsWith = "entries of the lost node")
     void norDoesTheLossOfItsFile() throws SQLException, IOException {
@@ -222,23 +244,29 @@ class AuditTest {
 
     /** Gives the files that have its entry. */
     private static List<Path> crashAfterAQueryNamed(String name) throws SQLException, IOException {
-        File unsaved = cluster.local().dataDirectory(4).resolve("unsaved-audit").toFile();
-        List<Path> holding = new ArrayList<>();
         try (Connection last = cluster.connect(4)) {
-            cluster.kill(0, 1, 2);
-            execute(last, "SET statement_timeout = '200ms'");
-            assertFails("57014", () -> TestCluster.query(last, "SELECT (TABLE pay), 'hunter9' AS " + name));
-            while (holding.isEmpty()) {
-                pause();
-                for (File file : Objects.requireNonNullElse(unsaved.listFiles(), new File[0])) {
-                    String content = contentOf(file.toPath());
-                    assertThat(content).doesNotContain("hunter9");
-                    if (content.contains(name)) {
-                        holding.add(file.toPath());
-                    }
+            List<Path> holding = List.copyOf(filesAfterAQueryThatCannotBeSaved(last, name).keySet());
+            cluster.kill(4);
+            return holding;
+        }
+    }
+
+    /** It kills three nodes first. */
+    private static Map<Path, byte[]> filesAfterAQueryThatCannotBeSaved(Connection toNode4, String name) throws SQLException, IOException {
+        File unsaved = cluster.local().dataDirectory(4).resolve("unsaved-audit").toFile();
+        Map<Path, byte[]> holding = new HashMap<>();
+        cluster.kill(0, 1, 2);
+        execute(toNode4, "SET statement_timeout = '200ms'");
+        assertFails("57014", () -> TestCluster.query(toNode4, "SELECT (TABLE pay), 'hunter9' AS " + name));
+        while (holding.isEmpty()) {
+            pause();
+            for (File file : Objects.requireNonNullElse(unsaved.listFiles(), new File[0])) {
+                String content = contentOf(file.toPath());
+                assertThat(content).doesNotContain("hunter9");
+                if (content.contains(name) && file.getName().endsWith(".audit")) {
+                    holding.put(file.toPath(), content.getBytes(StandardCharsets.ISO_8859_1));
                 }
             }
-            cluster.kill(4);
         }
         return holding;
     }
