@@ -18,5 +18,5 @@ The drain ends once each has been found on three nodes that stay. If no node tha
 **Cost.** One replay of the window on the leader, begun again by a new leader, with the memory of one `AS OF`. A file that was lost for other reasons holds up a dead node's drain until it leaves the window.
 In return, new disks, restarts and other leavers no longer make a drain last the whole window.
 
-**Tests.** In `DrainTest`: `norWhileBothOtherHoldersHaveOldDisks`, which failed before, `norForAFileThatCameAndWentWithinTheWindow` and `norWhileNoNodeCanSayWhichFilesThePastHas`.
+**Tests.** In `DrainTest`: `norWhileBothOtherHoldersHaveOldDisks`, which failed before, `norForAFileThatCameAndWentWithinTheWindow` and `norWhileNoNodeCanSayWhichFilesThePastHas`. `RetirementsTest` replays a real record.
 Three older ones stopped nodes 5, 6 and 7, and so passed under the old rule whether or not those shared a file. They now stop the holders of a real one.

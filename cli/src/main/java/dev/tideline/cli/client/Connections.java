@@ -68,6 +68,12 @@ public final class Connections {
                 + encoded(password);
     }
 
+    /** The same URL, with that password in place of any other. */
+    static String withPassword(String url, String password) {
+        String rest = url.replaceAll("(?<=[?&])password=[^&]*&?", "").replaceFirst("[?&]$", "");
+        return rest + (rest.contains("?") ? "&" : "?") + "password=" + encoded(password);
+    }
+
     private static String encoded(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }

@@ -28,12 +28,19 @@ final class NodeDialer {
     /** A session that still has a node is deaf to it for no longer. */
     private static final Duration LOOKING_FOR_BETTER = Duration.ofSeconds(1);
 
-    private final List<String> urls;
+    private interface Search {
+        /** @param from the URL of the node that the session leaves */
+        WireConnection run(List<String> given, String from) throws SQLException;
+    }
+
+    private final OwnPasswords passwords;
+    private List<String> urls;
     private final Map<String, String> startup;
     private final NodePulses pulses;
 
     NodeDialer(List<String> urls, Map<String, String> startup, NodePulses pulses) {
         this.urls = urls;
+        this.passwords = new OwnPasswords(Connections.user(Connections.parse(urls.getFirst())));
         this.startup = new LinkedHashMap<>(startup);
         this.startup.put(Memento.EXTENSION, "on");
         this.pulses = pulses;
@@ -41,6 +48,10 @@ final class NodeDialer {
 
     static boolean isWrongLogin(SQLException refusal) {
         return String.valueOf(refusal.getSQLState()).startsWith("28");
+    }
+
+    OwnPasswords passwords() {
+        return passwords;
     }
 
     /** @param inOrder whether each URL has its full time before the next is tried */
@@ -51,17 +62,39 @@ final class NodeDialer {
 
     /** In place of a lost node, which may be that node again. */
     WireConnection any(String lost, Memento.NodeNews news) throws SQLException {
-        List<String> candidates = new ArrayList<>(soundFirst(others(lost, news)));
-        candidates.add(lost);
+        return withEachPassword(lost, (given, from) -> {
+        List<String> candidates = new ArrayList<>(soundFirst(others(given, from, news)));
+        candidates.add(from);
         return race(candidates, HEAD_START, StreamingClient.BRIEFLY, found -> isSuccessor(found, news, true));
+        });
     }
 
     /** In place of one that is slow or silent. */
     WireConnection better(String troubled, Memento.NodeNews news) throws SQLException {
-        List<String> candidates = others(troubled, news).stream()
+        return withEachPassword(troubled, (given, from) -> {
+        List<String> candidates = others(given, from, news).stream()
                 .filter(url -> !pulses.isTroubled(url))
                 .toList();
         return race(candidates, HEAD_START, LOOKING_FOR_BETTER, found -> isSuccessor(found, news, false));
+        });
+    }
+
+    /** That of the last login comes last. The one that is let in is kept. */
+    private WireConnection withEachPassword(String from, Search search) throws SQLException {
+        for (String password : passwords.newestFirst()) {
+            List<String> given = urls.stream().map(url -> Connections.withPassword(url, password)).toList();
+            try {
+                WireConnection found = search.run(given, Connections.withPassword(from, password));
+                urls = given;
+                passwords.forget();
+                return found;
+            } catch (SQLException refusal) {
+                if (!isWrongLogin(refusal)) {
+                    throw refusal;
+                }
+            }
+        }
+        return search.run(urls, from);
     }
 
     private static boolean isSuccessor(WireConnection found, Memento.NodeNews earlier, boolean mayBeSlow) {
@@ -78,7 +111,7 @@ final class NodeDialer {
     }
 
     /** Those that were named are shuffled, so that a node's clients do not all go to one other. */
-    private List<String> others(String url, Memento.NodeNews news) {
+    private static List<String> others(List<String> urls, String url, Memento.NodeNews news) {
         List<String> given = new ArrayList<>(urls);
         Collections.rotate(given, -given.indexOf(url));
         List<String> named = new ArrayList<>();

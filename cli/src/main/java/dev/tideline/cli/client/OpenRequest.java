@@ -60,8 +60,14 @@ final class OpenRequest {
 
     /** @param prepared all that each of the session's statements may be, by name. It adds its own, though a Parse may fail. */
     Content content(Map<String, Set<String>> prepared) {
+        RequestReading reading = read(prepared);
+        return bytes > MOST_BYTES ? Content.UNKNOWN : reading.content();
+    }
+
+    /** Likewise. */
+    RequestReading read(Map<String, Set<String>> prepared) {
         RequestReading reading = new RequestReading(prepared);
         messages.forEach(reading::read);
-        return bytes > MOST_BYTES ? Content.UNKNOWN : reading.content();
+        return reading;
     }
 }

@@ -63,6 +63,10 @@ final class RequestReading {
         }
     }
 
+    List<Statement> statements() {
+        return statements;
+    }
+
     Content content() {
         // Several share a transaction, and so its moment and perhaps its snapshot.
         long queries = statements.stream()

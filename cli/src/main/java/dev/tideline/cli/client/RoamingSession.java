@@ -55,6 +55,7 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
     private ReplySoFar reply = new ReplySoFar(false);
     private Effect lostEffect = Effect.READS;
     private boolean lostWrite;
+    private boolean hasChangedAUser;
     private long answeredNanos;
     private int losses;
     private int looksInSilence;
@@ -226,7 +227,11 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
             return false;
         }
         if (message.type() != 'Z') {
+            hasChangedAUser |= OwnPasswords.isWorthALook(message);
             return reply.admit(message);
+        }
+        if (hasChangedAUser) {
+            learnPasswords();
         }
         mementos.ready(message.body()[0] != 'I');
         answeredNanos = System.nanoTime();
@@ -237,6 +242,14 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
         }
         forgetReply();
         return true;
+    }
+
+    private synchronized void learnPasswords() {
+        hasChangedAUser = false;
+        Map<String, Set<String>> prepared = mementos.statementTexts();
+        requests.stream()
+                .limit(reply.requestsAnswered())
+                .forEach(request -> dialer.passwords().learnFrom(request.read(prepared).statements()));
     }
 
     private void forgetReply() {

@@ -95,8 +95,8 @@ class DataFoldersTest {
     @Test
     void aFileThatAGivenUpCopyLeftIsRefusedHoweverItIsNamed(@TempDir Path root) throws IOException {
         Path day = Files.createDirectory(root.resolve("day=1"));
-        Path own = Files.createFile(day.resolve(CopiedFolders.newFileName()));
-        Path stray = Files.createFile(day.resolve(CopiedFolders.newFileName()));
+        Path own = Files.createFile(day.resolve(CopiedFolders.fileNameOf(UUID.randomUUID())));
+        Path stray = Files.createFile(day.resolve(CopiedFolders.fileNameOf(UUID.randomUUID())));
         Files.write(day.resolve("_SUCCESS"), CopiedFolders.recordOf(List.of(own.toString())));
 
         for (Path named : List.of(root, day, stray)) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Limit;
-import dev.tideline.catalog.state.Retirements;
 import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.catalog.state.Users;
 import java.nio.file.Files;
@@ -58,12 +57,6 @@ class PastAfterACrashTest {
             for (int tables = 1; tables < versions.size(); tables++) {
                 var then = cluster.node(0).earlier(SoughtVersion.exactly(versions.get(tables)), latest);
                 assertThat(then.orElseThrow().snapshot().tables()).hasSize(tables);
-            }
-            for (long version = versions.get(1); version < latest; ) {
-                Retirements stretch = cluster.node(0).retiredAfter(version, latest).orElseThrow();
-                assertThat(stretch.files()).isEmpty();
-                assertThat(stretch.through()).isBetween(version + 1, latest);
-                version = stretch.through();
             }
         }
     }

@@ -4,7 +4,6 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.MemoryBudget;
-import dev.tideline.files.CopiedFolders;
 import dev.tideline.files.parquet.ParquetEncoder;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.objects.ObjectUpload;
@@ -44,7 +43,7 @@ final class ExportWriter implements FileAccess.Writing {
         StoreCalls.run(() -> {
             if (open == null) {
                 budget.reserve(2 * groupBytes - budget.usedBytes());
-                String key = folder + "/" + CopiedFolders.newFileName();
+                String key = new TracedNames(store, folder).newFile();
                 ObjectUpload upload = store.upload(key);
                 open = new Open(key, upload, new ParquetEncoder(columns, upload, groupBytes));
             }

@@ -8,8 +8,10 @@ import dev.tideline.files.CopiedFolders;
 import dev.tideline.objects.ObjectChangedException;
 import dev.tideline.objects.ObjectStore;
 import dev.tideline.objects.ObjectUpload;
+import dev.tideline.objects.RequestRefusedException;
 import dev.tideline.plan.physical.FileAccess;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +31,7 @@ public final class FolderExport implements AutoCloseable {
     private final ObjectStore store;
     private final String folder;
     private final PendingUploads pending;
+    private final TracedNames names;
 
     /** What its mark holds. If it is taken for dead, the folder may be emptied, and get the mark of another COPY. */
     private final String claim = UUID.randomUUID().toString();
@@ -45,6 +48,7 @@ public final class FolderExport implements AutoCloseable {
         this.store = store;
         this.folder = folder;
         this.pending = new PendingUploads(store, folder);
+        this.names = new TracedNames(store, folder);
     }
 
     static FolderExport begin(ObjectStore store, String folder) throws IOException {
@@ -55,9 +59,9 @@ public final class FolderExport implements AutoCloseable {
         FolderExport export = new FolderExport(store, folder);
         if (store.list(folder).isEmpty() && store.find(folder).isEmpty() && export.tryClaim()) {
             // An earlier COPY that is only paused then has nothing left to publish.
-            export.clean(() -> store.discardUnpublished(folder));
             boolean isAlone = false;
             try {
+                export.discardListed();
                 export.pending.discardAll();
                 isAlone = store.list(folder).size() == 1;
             } finally {
@@ -97,7 +101,7 @@ public final class FolderExport implements AutoCloseable {
 
     /** It is uploaded before the claim is checked, so a COPY that takes over in between can discard it. */
     private FileAccess.Unpublished placeOwnMark() throws IOException {
-        String key = folder + "/" + CopiedFolders.markOf(claim);
+        String key = names.newMark();
         FileAccess.Unpublished own;
         requireClaim();
         try (ObjectUpload upload = store.upload(key)) {
@@ -109,6 +113,20 @@ public final class FolderExport implements AutoCloseable {
         requireClaim();
         store.publish(key, own.token());
         return own;
+    }
+
+    /** A key that may not list uploads can still COPY, and has only the {@link PendingUploads}. */
+    private void discardListed() throws IOException {
+        try {
+            store.discardUnpublished(folder);
+            names.discardAll();
+        } catch (AccessDeniedException | RequestRefusedException refused) {
+            warnOfLeftovers(refused);
+        }
+    }
+
+    private void warnOfLeftovers(Throwable failure) {
+        LOG.warn("Unpublished uploads may be left in {}: {}", store.address().urlOf(folder), failure.toString());
     }
 
     private String success() {
@@ -160,7 +178,7 @@ public final class FolderExport implements AutoCloseable {
             }
             Optional<byte[]> found = store.get(mark());
             if (found.map(this::isOwn).orElse(true)) {
-                store.discardUnpublished(folder);
+                discardListed();
                 if (found.isPresent() && hasFailed) {
                     store.delete(mark());
                 }
@@ -195,10 +213,7 @@ public final class FolderExport implements AutoCloseable {
                 })
                 .orTimeout(CLEANING_SECONDS, TimeUnit.SECONDS)
                 .exceptionally(failure -> {
-                    LOG.warn(
-                            "Unpublished uploads may be left in {}: {}",
-                            store.address().urlOf(folder),
-                            failure.toString());
+                    warnOfLeftovers(failure);
                     return false;
                 })
                 .join();

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 
 /**
@@ -79,6 +80,19 @@ public interface ObjectStore {
     default boolean listsAllUploads() {
         return false;
     }
+
+    /** Begins an upload, with no bytes, and gives its id, which is unique. A store that lists all uploads need begin none. */
+    default String beginEmptyUpload(String key) throws IOException {
+        return UUID.randomUUID().toString();
+    }
+
+    /** The ids of the unfinished uploads to just this key. MinIO lists these. */
+    default List<String> uploadsTo(String key) throws IOException {
+        return List.of();
+    }
+
+    /** Ends one of {@link #uploadsTo}. Does nothing if it has ended. */
+    default void abort(String key, String uploadId) throws IOException {}
 
     /** Of writers that race with different bytes, exactly one gets true. So does a repeat of the winner's bytes. */
     boolean putIfAbsent(String key, byte[] bytes) throws IOException;

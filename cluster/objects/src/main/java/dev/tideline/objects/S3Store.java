@@ -172,11 +172,40 @@ record S3Store(StoreAddress address, Duration deadline) implements ObjectStore {
         abort(key, S3Upload.Parts.decode(token).id());
     }
 
-    void abort(String key, String uploadId) throws IOException {
+    @Override
+    public void abort(String key, String uploadId) throws IOException {
         HttpResponse<byte[]> response = send("DELETE", path(key), Map.of("uploadId", uploadId), Map.of(), NO_BODY, 0);
         if (response.statusCode() != NOT_FOUND) {
             requireSuccess(key, response);
         }
+    }
+
+    @Override
+    public String beginEmptyUpload(String key) throws IOException {
+        return S3Document.parse(call("POST", key, Map.of("uploads", ""), NO_BODY).body()).text("UploadId");
+    }
+
+    @Override
+    public List<String> uploadsTo(String key) throws IOException {
+        String[] bucketAndKey = path(key).split("/", 2);
+        Map<String, String> query = new HashMap<>(Map.of("uploads", "", "prefix", bucketAndKey[1]));
+        List<String> ids = new ArrayList<>();
+        for (boolean hasMore = true; hasMore; ) {
+            HttpResponse<byte[]> response = send("GET", bucketAndKey[0], query, Map.of(), NO_BODY, 0);
+            requireSuccess(key, response);
+            S3Document page = S3Document.parse(response.body());
+            int before = ids.size();
+            for (S3Document upload : page.all("Upload")) {
+                if (upload.text("Key").equals(bucketAndKey[1])) {
+                    ids.add(upload.text("UploadId"));
+                }
+            }
+            hasMore = ids.size() > before && Boolean.parseBoolean(page.text("IsTruncated"));
+            if (hasMore) {
+                query.putAll(Map.of("key-marker", bucketAndKey[1], "upload-id-marker", ids.getLast()));
+            }
+        }
+        return ids;
     }
 
     @Override

@@ -56,9 +56,7 @@ final class S3Upload extends ObjectUpload {
 
     private void sendPart() throws IOException {
         if (uploadId == null) {
-            uploadId = S3Document.parse(store.call("POST", key, Map.of("uploads", ""), S3Store.NO_BODY)
-                            .body())
-                    .text("UploadId");
+            uploadId = store.beginEmptyUpload(key);
         }
         String number = Integer.toString(sentParts.size() + 1);
         String tag = S3Store.header(

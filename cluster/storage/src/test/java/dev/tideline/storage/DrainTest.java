@@ -271,7 +271,9 @@ class DrainTest {
         return holders;
     }
 
+    /** A voter is never drained. */
     private void sendAway(int node) {
+        cluster.catalog.apply(new Command.ChangeVoter(cluster.catalog.state().voters(), node, false)).orThrow();
         cluster.catalog.apply(new Command.Drain(node)).orThrow();
     }
 

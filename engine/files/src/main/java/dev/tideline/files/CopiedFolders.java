@@ -34,8 +34,8 @@ public final class CopiedFolders {
 
     private CopiedFolders() {}
 
-    public static String newFileName() {
-        return "part-" + UUID.randomUUID() + ".parquet";
+    public static String fileNameOf(UUID name) {
+        return "part-" + name + ".parquet";
     }
 
     /** Whether a file's name is {@link #UNFINISHED}, or a {@link #markOf} one COPY. */

@@ -14,7 +14,11 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +27,11 @@ import org.junit.jupiter.api.io.TempDir;
 class PausedCopyTest {
     @TempDir
     Path root;
+
+    /** By key, the tokens of those that the store would list. */
+    private final Map<String, List<String>> uploads = new ConcurrentHashMap<>();
+
+    private boolean listsByKey;
 
     @Test
     void aSuccessorMayComeThroughAnotherLocation() throws IOException {
@@ -35,8 +44,15 @@ class PausedCopyTest {
     }
 
     @Test
+    void soMayTheWholeLocationOnAStoreThatListsTheUploadsOfOneKey() throws IOException {
+        listsByKey = true;
+        assertThat(filesAfter("", root, "team/out")).hasSize(1);
+        assertThat(uploads.getOrDefault("team/out/_traces", List.of())).isEmpty();
+    }
+
+    @Test
     @KnownIssue(name = "paused-copy-leaves-rows-on-minio", failsWith = "files of both")
-    void soMayTheWholeLocation() throws IOException {
+    void andOnOneThatListsNone() throws IOException {
         assertThat(filesAfter("", root, "team/out")).as("files of both").hasSize(1);
     }
 
@@ -77,6 +93,9 @@ class PausedCopyTest {
                     if (method.getName().equals("publish") && ((String) arguments[0]).endsWith(".parquet")) {
                         pause.run();
                     }
+                    if (listsByKey && Set.of("beginEmptyUpload", "uploadsTo", "abort").contains(method.getName())) {
+                        return asMinioWould(real, method.getName(), arguments);
+                    }
                     try {
                         return method.getName().equals("discardUnpublished") ? null : method.invoke(real, arguments);
                     } catch (InvocationTargetException failure) {
@@ -85,11 +104,32 @@ class PausedCopyTest {
                 });
     }
 
-    private static FileAccess.Unpublished written(ObjectStore store, String folder) throws IOException {
-        String key = folder + "/part-" + UUID.randomUUID() + ".parquet";
+    private Object asMinioWould(ObjectStore real, String call, Object[] arguments) throws IOException {
+        String key = (String) arguments[0];
+        List<String> open = uploadsTo(key);
+        if (call.equals("beginEmptyUpload")) {
+            String id = UUID.randomUUID().toString();
+            open.add(id);
+            return id;
+        }
+        if (call.equals("abort")) {
+            open.remove((String) arguments[1]);
+            real.discard(key, (String) arguments[1]);
+        }
+        return List.copyOf(open);
+    }
+
+    private List<String> uploadsTo(String key) {
+        return uploads.computeIfAbsent(key, _ -> new CopyOnWriteArrayList<>());
+    }
+
+    private FileAccess.Unpublished written(ObjectStore store, String folder) throws IOException {
+        String key = new TracedNames(store, folder).newFile();
         try (ObjectUpload upload = store.upload(key)) {
             upload.write(new byte[1]);
-            return new FileAccess.Unpublished(key, upload.leaveUnpublished(), 1);
+            String token = upload.leaveUnpublished();
+            uploadsTo(key).add(token);
+            return new FileAccess.Unpublished(key, token, 1);
         }
     }
 }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.RoamingClient;
@@ -200,21 +199,31 @@ class LostGatewayTest {
     }
 
     @Test
-    void aSessionWhosePasswordHasChangedIsToldWhyItCannotMove() throws SQLException {
-        assertThat(assertFails("08006", () -> moveAfterAChangeOfPassword("bob")))
+    void aSessionWhosePasswordAnotherHasChangedIsToldWhyItCannotMove() throws SQLException {
+        assertThat(assertFails("08006", () -> moveAfter("bob", _ -> run("ALTER USER bob PASSWORD 'the second password'"))))
                 .contains("password");
     }
 
     @Test
-    @KnownIssue(name = "session-cannot-move-after-a-change-of-password", failsWith = "refused the session's login")
     void aSessionMovesAfterAChangeOfItsPassword() throws SQLException {
-        assertThat(moveAfterAChangeOfPassword("cyd")).containsExactly("cyd");
+        assertThat(moveAfter("cyd", own -> execute(own, "ALTER USER cyd PASSWORD 'the second & 100% password'")))
+                .containsExactly("cyd");
     }
 
-    private static List<String> moveAfterAChangeOfPassword(String user) throws SQLException {
+    @Test
+    void andAfterOneThatWasRolledBack() throws SQLException {
+        assertThat(moveAfter("dee", own -> execute(own, "BEGIN; ALTER USER CURRENT_USER PASSWORD 'undone'; ROLLBACK")))
+                .containsExactly("dee");
+    }
+
+    private interface PasswordChange {
+        void make(Connection usersOwn) throws SQLException;
+    }
+
+    private static List<String> moveAfter(String user, PasswordChange change) throws SQLException {
         run("CREATE USER " + user + " PASSWORD 'the first password'", "GRANT reader TO " + user);
         try (Connection connection = DriverManager.getConnection(jdbcUrl(), user, "the first password")) {
-            execute(connection, "ALTER USER " + user + " PASSWORD 'the second password'");
+            change.make(connection);
             for (int node = 0; node < 5; node++) {
                 // A read brings the node's copy of the catalog up to date.
                 CLUSTER.query(node, "SELECT count(*) FROM few");
