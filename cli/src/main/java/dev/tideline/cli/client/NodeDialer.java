@@ -63,26 +63,28 @@ final class NodeDialer {
     /** In place of a lost node, which may be that node again. */
     WireConnection any(String lost, Memento.NodeNews news) throws SQLException {
         return withEachPassword(lost, (given, from) -> {
-        List<String> candidates = new ArrayList<>(soundFirst(others(given, from, news)));
-        candidates.add(from);
-        return race(candidates, HEAD_START, StreamingClient.BRIEFLY, found -> isSuccessor(found, news, true));
+            List<String> candidates = new ArrayList<>(soundFirst(others(given, from, news)));
+            candidates.add(from);
+            return race(candidates, HEAD_START, StreamingClient.BRIEFLY, found -> isSuccessor(found, news, true));
         });
     }
 
     /** In place of one that is slow or silent. */
     WireConnection better(String troubled, Memento.NodeNews news) throws SQLException {
         return withEachPassword(troubled, (given, from) -> {
-        List<String> candidates = others(given, from, news).stream()
-                .filter(url -> !pulses.isTroubled(url))
-                .toList();
-        return race(candidates, HEAD_START, LOOKING_FOR_BETTER, found -> isSuccessor(found, news, false));
+            List<String> candidates = others(given, from, news).stream()
+                    .filter(url -> !pulses.isTroubled(url))
+                    .toList();
+            return race(candidates, HEAD_START, LOOKING_FOR_BETTER, found -> isSuccessor(found, news, false));
         });
     }
 
     /** That of the last login comes last. The one that is let in is kept. */
     private WireConnection withEachPassword(String from, Search search) throws SQLException {
         for (String password : passwords.newestFirst()) {
-            List<String> given = urls.stream().map(url -> Connections.withPassword(url, password)).toList();
+            List<String> given = urls.stream()
+                    .map(url -> Connections.withPassword(url, password))
+                    .toList();
             try {
                 WireConnection found = search.run(given, Connections.withPassword(from, password));
                 urls = given;

@@ -24,7 +24,8 @@ final class OwnPasswords {
 
     /** Whether it says that a statement has changed a user. */
     static boolean isWorthALook(WireMessage reply) {
-        return reply.type() == 'C' && new WireMessage('C', reply.body()).string().equals("ALTER ROLE");
+        return reply.type() == 'C'
+                && new WireMessage('C', reply.body()).string().equals("ALTER ROLE");
     }
 
     void learnFrom(List<Statement> statements) {

@@ -249,7 +249,8 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
         Map<String, Set<String>> prepared = mementos.statementTexts();
         requests.stream()
                 .limit(reply.requestsAnswered())
-                .forEach(request -> dialer.passwords().learnFrom(request.read(prepared).statements()));
+                .forEach(request ->
+                        dialer.passwords().learnFrom(request.read(prepared).statements()));
     }
 
     private void forgetReply() {

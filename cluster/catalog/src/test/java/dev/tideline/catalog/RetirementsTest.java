@@ -25,14 +25,16 @@ class RetirementsTest {
             ReplicatedCatalog node = cluster.node(0);
             node.submit(new Command.KeepPast()).orThrow();
             Path past = cluster.disk(0).resolve("past");
-            await(() -> Files.exists(past) && CatalogCluster.files(past).findAny().isPresent());
+            await(() ->
+                    Files.exists(past) && CatalogCluster.files(past).findAny().isPresent());
             load(node, cluster.create(0, "stays"));
             long start = node.read().version();
             List<RetiredFile> retired = new ArrayList<>();
             for (String name : List.of("first", "second")) {
                 long table = cluster.create(0, name);
                 Segment file = load(node, table);
-                long version = node.submit(new Command.DropTable(name)).orThrow().version();
+                long version =
+                        node.submit(new Command.DropTable(name)).orThrow().version();
                 retired.add(new RetiredFile(file.id(), file.checksum(), version));
             }
             long middle = retired.getFirst().version();
@@ -50,7 +52,8 @@ class RetirementsTest {
         var statistics = List.of(new ColumnStatistics(1L, 1L, 1, 0, 1));
         var file = new Segment(Upload.segmentId(upload, 0), upload, 0, 1, 1, statistics, List.of(0));
         List<TransactionStep> steps = List.of(new TransactionStep.Append(table, List.of(file)));
-        node.submit(new Command.CommitTransaction(upload, steps, 0, Optional.empty())).orThrow();
+        node.submit(new Command.CommitTransaction(upload, steps, 0, Optional.empty()))
+                .orThrow();
         return file;
     }
 }

@@ -24,7 +24,8 @@ record TracedNames(ObjectStore store, String folder) {
     }
 
     void discardAll() throws IOException {
-        var _ = StoreCalls.forEach(store.uploadsTo(keyOfTraces()), this::discard).toList();
+        var _ = StoreCalls.forEach(store.uploadsTo(keyOfTraces()), this::discard)
+                .toList();
     }
 
     /** The trace goes last, so that what a failure leaves can still be found. Returns whether the key may do so. */

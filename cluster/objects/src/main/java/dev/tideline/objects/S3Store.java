@@ -182,7 +182,9 @@ record S3Store(StoreAddress address, Duration deadline) implements ObjectStore {
 
     @Override
     public String beginEmptyUpload(String key) throws IOException {
-        return S3Document.parse(call("POST", key, Map.of("uploads", ""), NO_BODY).body()).text("UploadId");
+        return S3Document.parse(
+                        call("POST", key, Map.of("uploads", ""), NO_BODY).body())
+                .text("UploadId");
     }
 
     @Override

@@ -111,7 +111,10 @@ final class AppendedCopies implements AutoCloseable {
             Table table = switch (step) {
                 case Append append -> written.get(append.table());
                 case Delete delete -> written.get(delete.table());
-                case TransactionStep.Define _, TransactionStep.Expect _, TransactionStep.Advance _, TransactionStep.CountAudited _ -> null;
+                case TransactionStep.Define _,
+                        TransactionStep.Expect _,
+                        TransactionStep.Advance _,
+                        TransactionStep.CountAudited _ -> null;
             };
             step.segments().stream()
                     .filter(segment -> !justShipped.contains(segment.id()))
@@ -137,7 +140,10 @@ final class AppendedCopies implements AutoCloseable {
                         delete.copies().stream()
                                 .map(copy -> new Copy(copy.original(), successor.apply(copy.segment())))
                                 .toList());
-            case TransactionStep.Define _, TransactionStep.Expect _, TransactionStep.Advance _, TransactionStep.CountAudited _ -> step;
+            case TransactionStep.Define _,
+                    TransactionStep.Expect _,
+                    TransactionStep.Advance _,
+                    TransactionStep.CountAudited _ -> step;
         });
     }
 }

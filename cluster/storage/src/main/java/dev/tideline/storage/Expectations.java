@@ -97,7 +97,10 @@ final class Expectations {
         return switch (step) {
             case TransactionStep.Append append -> Stream.of(append.table());
             case TransactionStep.Delete delete -> Stream.of(delete.table());
-            case TransactionStep.Define _, TransactionStep.Expect _, TransactionStep.Advance _, TransactionStep.CountAudited _ -> Stream.empty();
+            case TransactionStep.Define _,
+                    TransactionStep.Expect _,
+                    TransactionStep.Advance _,
+                    TransactionStep.CountAudited _ -> Stream.empty();
         };
     }
 

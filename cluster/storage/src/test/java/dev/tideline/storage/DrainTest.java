@@ -252,9 +252,11 @@ class DrainTest {
         cluster.start(holders.getLast());
 
         await("the drain has ended", () -> dutyOf(holders.getFirst()) == Duty.DRAINED);
-        assertThat(past).isNotEmpty().allSatisfy(file -> assertThat(IntStream.range(0, 8)
-                        .filter(node -> !holders.contains(node) && holds(node, file)))
-                .hasSizeGreaterThanOrEqualTo(3));
+        assertThat(past)
+                .isNotEmpty()
+                .allSatisfy(file -> assertThat(
+                                IntStream.range(0, 8).filter(node -> !holders.contains(node) && holds(node, file)))
+                        .hasSizeGreaterThanOrEqualTo(3));
     }
 
     /** Among eight nodes, so that all three may leave. */
@@ -273,7 +275,9 @@ class DrainTest {
 
     /** A voter is never drained. */
     private void sendAway(int node) {
-        cluster.catalog.apply(new Command.ChangeVoter(cluster.catalog.state().voters(), node, false)).orThrow();
+        cluster.catalog
+                .apply(new Command.ChangeVoter(cluster.catalog.state().voters(), node, false))
+                .orThrow();
         cluster.catalog.apply(new Command.Drain(node)).orThrow();
     }
 
@@ -364,7 +368,8 @@ class DrainTest {
                 .findAny()
                 .orElseThrow();
         Path name = Path.of(SegmentStore.fileName(file.id(), file.checksum()));
-        List<Integer> others = file.replicas().stream().filter(node -> node != LEAVER).toList();
+        List<Integer> others =
+                file.replicas().stream().filter(node -> node != LEAVER).toList();
         file.replicas().forEach(cluster::stop);
         cluster.catalog.apply(new Command.DropTable("brief")).orThrow();
         for (int node : others) {

@@ -66,7 +66,8 @@ final class SharedCatalog {
     }
 
     synchronized void applyAfter(Duration time, Command deletesNothing) {
-        moveTo(state.apply(deletesNothing, state.clockMillis() + time.toMillis()).state());
+        moveTo(state.apply(deletesNothing, state.clockMillis() + time.toMillis())
+                .state());
         deletions.add(state.version(), List.of());
     }
 
@@ -116,7 +117,11 @@ final class SharedCatalog {
             @Override
             public Optional<Retirements> retiredAfter(long version, long latest) {
                 long through = Math.min(latest, version + VERSIONS_IN_A_STRETCH);
-                return Optional.of(new Retirements(retiredBy.subMap(version, false, through, true).values().stream().flatMap(List::stream).toList(), through))
+                return Optional.of(new Retirements(
+                                retiredBy.subMap(version, false, through, true).values().stream()
+                                        .flatMap(List::stream)
+                                        .toList(),
+                                through))
                         .filter(_ -> isPastWithinReach);
             }
 

@@ -155,7 +155,8 @@ public final class AuditTrail {
                 long startNanos = System.nanoTime();
                 long restNanos = note() ? RESTS_FOR_A_NOTE * (System.nanoTime() - startNanos) : Long.MAX_VALUE;
                 if (!isStopping || restNanos == Long.MAX_VALUE) {
-                    Thread.sleep(Duration.ofNanos(Math.clamp(restNanos, BETWEEN_NOTES.toNanos(), WRITE_EVERY.toNanos())));
+                    Thread.sleep(
+                            Duration.ofNanos(Math.clamp(restNanos, BETWEEN_NOTES.toNanos(), WRITE_EVERY.toNanos())));
                 }
             }
         } catch (InterruptedException _) {
@@ -352,9 +353,13 @@ public final class AuditTrail {
 
     private static Entries withoutConstants(Entries entries) {
         Map<String, String> shapes = new HashMap<>();
-        return new Entries(entries.run(), entries.first(), entries.events().stream()
-                .map(event -> event.withText(shapes.computeIfAbsent(event.text(), Statements::withoutConstants)))
-                .toList());
+        return new Entries(
+                entries.run(),
+                entries.first(),
+                entries.events().stream()
+                        .map(event ->
+                                event.withText(shapes.computeIfAbsent(event.text(), Statements::withoutConstants)))
+                        .toList());
     }
 
     /** From a day up it ends at midnight, so that the rows of a whole day go at once. */

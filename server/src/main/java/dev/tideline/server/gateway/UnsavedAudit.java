@@ -42,7 +42,8 @@ final class UnsavedAudit {
     private final Path folder;
     private final Deque<Path> earlier = new ArrayDeque<>();
 
-    // For one thread at a time. This run's file, the number of its first entry, and that of the next. Zero if its end may be torn.
+    // For one thread at a time. This run's file, the number of its first entry, and that of the next. Zero if its end
+    // may be torn.
     private @Nullable Path own;
     private long first;
     private long end;

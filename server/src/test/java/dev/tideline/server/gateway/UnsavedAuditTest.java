@@ -66,7 +66,8 @@ class UnsavedAuditTest {
             recording.dump(syncs);
         }
         assertThat(RecordingFile.readAllEvents(syncs))
-                .anyMatch(event -> event.hasField("path") && String.valueOf(event.getString("path")).endsWith("7_0.audit"));
+                .anyMatch(event -> event.hasField("path")
+                        && String.valueOf(event.getString("path")).endsWith("7_0.audit"));
     }
 
     private static void keep(UnsavedAudit file, long firstUnsaved, long end) throws IOException {
@@ -84,7 +85,20 @@ class UnsavedAuditTest {
                 RUN,
                 first,
                 LongStream.range(first, end)
-                        .mapToObj(at -> new AuditEvent(at, AuditEvent.Kind.QUERY, 1, "ada", "ada", "", 0, 1, "SELECT ?", List.of(), "", AuditEvent.Cost.NONE, at))
+                        .mapToObj(at -> new AuditEvent(
+                                at,
+                                AuditEvent.Kind.QUERY,
+                                1,
+                                "ada",
+                                "ada",
+                                "",
+                                0,
+                                1,
+                                "SELECT ?",
+                                List.of(),
+                                "",
+                                AuditEvent.Cost.NONE,
+                                at))
                         .toList());
     }
 }

@@ -93,7 +93,8 @@ class PausedCopyTest {
                     if (method.getName().equals("publish") && ((String) arguments[0]).endsWith(".parquet")) {
                         pause.run();
                     }
-                    if (listsByKey && Set.of("beginEmptyUpload", "uploadsTo", "abort").contains(method.getName())) {
+                    if (listsByKey
+                            && Set.of("beginEmptyUpload", "uploadsTo", "abort").contains(method.getName())) {
                         return asMinioWould(real, method.getName(), arguments);
                     }
                     try {

@@ -69,7 +69,8 @@ record ArchiveFile(long version, long timeOfDayMicros, long clockMillis) {
     }
 
     /** Likewise, but as far as the file goes. It shows each version with the next. */
-    static Optional<Replayed> replay(InputStream in, SoughtVersion point, long latest, BiConsumer<History, History> onStep) throws IOException {
+    static Optional<Replayed> replay(
+            InputStream in, SoughtVersion point, long latest, BiConsumer<History, History> onStep) throws IOException {
         List<byte[]> image = new ArrayList<>();
         for (boolean isWhole = false; !isWhole; ) {
             if (!(piece(CheckedRecords.next(in)) instanceof ImagePart part)) {

@@ -115,7 +115,8 @@ public final class CatalogArchive implements AutoCloseable {
         if (made != null && made.point().equals(point)) {
             return Optional.of(made.history().state());
         }
-        Optional<History> found = search(point, in -> ArchiveFile.replay(in, point, latest).filter(this::isOurs));
+        Optional<History> found =
+                search(point, in -> ArchiveFile.replay(in, point, latest).filter(this::isOurs));
         found.filter(history -> history.version() < latest).ifPresent(history -> last.set(new Made(point, history)));
         return found.map(History::state);
     }

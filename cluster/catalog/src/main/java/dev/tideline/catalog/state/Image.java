@@ -112,7 +112,7 @@ record Image(
                 Optional.of(history.timeline()).filter(kept -> !kept.equals(Timeline.EMPTY)),
                 state.settled.stored(),
                 Optional.of(state.sources()).filter(kept -> !kept.equals(Sources.NONE)),
- Optional.of(state.audited()).filter(kept -> !kept.equals(AuditProgress.NONE)));
+                Optional.of(state.audited()).filter(kept -> !kept.equals(AuditProgress.NONE)));
     }
 
     private History toHistory(Iterator<byte[]> parts) {
@@ -143,7 +143,7 @@ record Image(
                 registry.orElse(Registry.EMPTY),
                 SettledMembers.of(settled),
                 sources.orElse(Sources.NONE),
- audited.orElse(AuditProgress.NONE));
+                audited.orElse(AuditProgress.NONE));
         return new History(
                 state,
                 remembered,

@@ -60,6 +60,6 @@ public final class PastDefinitions {
                 registry,
                 later.settled,
                 later.sources(),
- later.audited());
+                later.audited());
     }
 }

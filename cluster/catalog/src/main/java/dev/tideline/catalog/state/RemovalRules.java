@@ -309,7 +309,10 @@ final class RemovalRules {
         return steps.stream().flatMap(step -> switch (step) {
             case TransactionStep.Append append -> Stream.of(append.table());
             case TransactionStep.Delete delete -> Stream.of(delete.table());
-            case TransactionStep.Define _, TransactionStep.Expect _, TransactionStep.Advance _, TransactionStep.CountAudited _ -> Stream.empty();
+            case TransactionStep.Define _,
+                    TransactionStep.Expect _,
+                    TransactionStep.Advance _,
+                    TransactionStep.CountAudited _ -> Stream.empty();
         });
     }
 }

@@ -116,7 +116,7 @@ class LoadRulesTest {
                 state.registry,
                 state.settled,
                 state.sources(),
- state.audited());
+                state.audited());
         assertThat(verdict(loaded.apply(load("one more", 1, "t", 0), 0).outcome()))
                 .isEqualTo("saved");
     }

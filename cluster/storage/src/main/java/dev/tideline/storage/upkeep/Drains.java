@@ -52,7 +52,8 @@ public final class Drains {
                     && holdsNothing(member.number(), state)
                     && fenceEarlierWrites(member, began, state)) {
                 var finish = new Command.FinishDrain(member.number(), began);
-                empty.put(finish, emptied.getOrDefault(finish, retired.censusWithout(member.number(), state.version())));
+                empty.put(
+                        finish, emptied.getOrDefault(finish, retired.censusWithout(member.number(), state.version())));
             }
         }
         emptied = empty;

@@ -54,7 +54,8 @@ final class PastCensus {
 
     /** Counts some more. Call once a beat. Blocks. */
     boolean isComplete() throws InterruptedException {
-        // The holders also know the files that only a running query needs, and must know all before they are asked for any.
+        // The holders also know the files that only a running query needs, and must know all before they are asked for
+        // any.
         if (peers.beats() < countAtBeat || !calls.canAllDoWithout(leaver, emptyAt)) {
             return false;
         }

@@ -200,7 +200,8 @@ class LostGatewayTest {
 
     @Test
     void aSessionWhosePasswordAnotherHasChangedIsToldWhyItCannotMove() throws SQLException {
-        assertThat(assertFails("08006", () -> moveAfter("bob", _ -> run("ALTER USER bob PASSWORD 'the second password'"))))
+        assertThat(assertFails(
+                        "08006", () -> moveAfter("bob", _ -> run("ALTER USER bob PASSWORD 'the second password'"))))
                 .contains("password");
     }
 

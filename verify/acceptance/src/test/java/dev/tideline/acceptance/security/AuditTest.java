@@ -20,7 +20,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -245,14 +244,16 @@ class AuditTest {
     /** Gives the files that have its entry. */
     private static List<Path> crashAfterAQueryNamed(String name) throws SQLException, IOException {
         try (Connection last = cluster.connect(4)) {
-            List<Path> holding = List.copyOf(filesAfterAQueryThatCannotBeSaved(last, name).keySet());
+            List<Path> holding =
+                    List.copyOf(filesAfterAQueryThatCannotBeSaved(last, name).keySet());
             cluster.kill(4);
             return holding;
         }
     }
 
     /** It kills three nodes first. */
-    private static Map<Path, byte[]> filesAfterAQueryThatCannotBeSaved(Connection toNode4, String name) throws SQLException, IOException {
+    private static Map<Path, byte[]> filesAfterAQueryThatCannotBeSaved(Connection toNode4, String name)
+            throws SQLException, IOException {
         File unsaved = cluster.local().dataDirectory(4).resolve("unsaved-audit").toFile();
         Map<Path, byte[]> holding = new HashMap<>();
         cluster.kill(0, 1, 2);
