@@ -17,6 +17,7 @@ If the check passed, the note was there before the successor's claim. So each fi
 
 **A second.** If the whole location was emptied, or the key could write only the folder, there was no note. We wrote that nothing in the store could mend that. But emptying removes no uploads, and MinIO does list those of one whole key.
 So each file begins with an empty upload to the key `_traces` in its folder, and is named by a digest of that upload's id (`TracedNames`). A successor lists the traces, works out the names, and aborts their uploads.
+On one MinIO server, with the whole location emptied, the late file landed under a random name and got `NoSuchUpload` under a traced one. Several servers were not tried.
 
 | also tried, on MinIO 2025-01-20 | verdict |
 |---|---|
@@ -27,6 +28,6 @@ So each file begins with an empty upload to the key `_traces` in its folder, and
 **What remains.** A key that may not list or abort uploads has only the note. Our readers still refuse the folder.
 A note stays behind a gateway that died, until the next `COPY` into that folder.
 
-**Cost.** On S3, one listing, one small upload and one deletion for each `COPY`, or two of each if the folder is nested. For each file, one request to begin its trace and one to abort it, and on MinIO two listings. A store that fails as a `COPY` first aborts old uploads now fails that `COPY`. On MinIO itself, six gateways were paused as they published, and none added a file.
+**Cost.** On S3, one listing, one small upload and one deletion for each `COPY`, or two of each if the folder is nested. For each file, one request to begin its trace and one to abort it, and on MinIO two listings: ending 100 traces took 0.2 s, after 2.2 s for their files. A store that fails as a `COPY` first aborts old uploads now fails that `COPY`. On MinIO itself, six gateways were paused as they published, and none added a file.
 
 **Test.** `FolderExportTest.whereverACopyIsPausedTheFolderHoldsOnlyItsSuccessorsRows`. It used to accept a refusal by our readers, and now accepts no extra file. `PausedCopyTest` has another location, an emptied parent and the whole location. `andOnOneThatListsNone` is expected to fail.
