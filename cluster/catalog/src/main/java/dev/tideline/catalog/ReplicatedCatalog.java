@@ -34,6 +34,7 @@ import dev.tideline.catalog.state.OldDefinitions;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.RecentDrops;
 import dev.tideline.catalog.state.Redundancy;
+import dev.tideline.catalog.state.Retirements;
 import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.catalog.state.SparedVoters;
@@ -166,6 +167,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     @Override
     public Optional<CatalogState> earlier(SoughtVersion point, long latest) throws InterruptedException {
         return archive.at(point, latest);
+    }
+
+    @Override
+    public Optional<Retirements> retiredAfter(long version, long latest) throws InterruptedException {
+        return archive.retiredAfter(version, latest);
     }
 
     @Override
