@@ -1,6 +1,5 @@
 package dev.tideline.catalog;
 
-import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.RecentInsertions;
 import dev.tideline.catalog.liveness.ClusterHealth;
@@ -14,6 +13,7 @@ import dev.tideline.catalog.state.Redundancy;
 import dev.tideline.catalog.state.Retirements;
 import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.catalog.state.Timeline;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.table.Snapshot;
 import java.util.Optional;
 import java.util.OptionalInt;

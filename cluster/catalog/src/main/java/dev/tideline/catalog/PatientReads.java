@@ -1,14 +1,14 @@
 package dev.tideline.catalog;
 
-import dev.tideline.catalog.copy.LatestUsers;
-import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.copy.Fork;
+import dev.tideline.catalog.copy.LatestUsers;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
 import dev.tideline.catalog.copy.SharedReads;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -55,7 +55,9 @@ record PatientReads(
 
     /** Just after a commit, for which this node had seen that version. */
     CatalogState tryReadAfterCommit(long basis) throws InterruptedException {
-        if (isSlow() && sharedReads.confirmCopy(DEFINITIONS_PATIENCE) instanceof CatalogState held && copy.mayShow(held)) {
+        if (isSlow()
+                && sharedReads.confirmCopy(DEFINITIONS_PATIENCE) instanceof CatalogState held
+                && copy.mayShow(held)) {
             return held;
         }
         return tree.get().isFar(self) ? tryReadUnhurried() : tryRead(reads.readBringing(basis), READ_PATIENCE);

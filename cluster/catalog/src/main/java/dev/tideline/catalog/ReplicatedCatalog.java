@@ -1,8 +1,7 @@
 package dev.tideline.catalog;
 
-import dev.tideline.catalog.copy.LatestUsers;
-import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.copy.CatchUp;
+import dev.tideline.catalog.copy.LatestUsers;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
 import dev.tideline.catalog.copy.RecentDeletions;
@@ -40,6 +39,7 @@ import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.catalog.state.SparedVoters;
 import dev.tideline.catalog.state.Timeline;
 import dev.tideline.catalog.state.UnnamedStars;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;

@@ -1,7 +1,5 @@
 package dev.tideline.catalog;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static dev.tideline.catalog.CatalogCluster.votersBut;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +10,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;

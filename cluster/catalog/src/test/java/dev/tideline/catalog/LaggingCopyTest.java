@@ -1,6 +1,5 @@
 package dev.tideline.catalog;
 
-import java.util.stream.IntStream;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import dev.tideline.columns.SqlException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,6 +1,5 @@
 package dev.tideline.storage;
 
-import java.util.Set;
 import static dev.tideline.storage.StorageCluster.await;
 import static dev.tideline.storage.StorageCluster.ids;
 import static dev.tideline.storage.StorageCluster.rows;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -87,8 +87,9 @@ class SharedCommitsTest {
     void aNodeThatWasOnlyLateGetsACopyBeforeASlowOne() {
         cluster.catalog.slow.addAll(List.of(3, 4));
         // A copy that is late may still go to a slow node, so it is enough that one long run has none there.
-        await("ten commits in a row have passed over the slow nodes", () -> IntStream.range(0, 10)
-                .allMatch(_ -> {
+        await(
+                "ten commits in a row have passed over the slow nodes",
+                () -> IntStream.range(0, 10).allMatch(_ -> {
                     Queue<Integer> holders = new ConcurrentLinkedQueue<>();
                     cluster.catalog.interceptor = (_, command) -> {
                         if (command instanceof Command.CommitTransaction commit) {

@@ -1,11 +1,10 @@
 package dev.tideline.server.access;
 
-import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.User.Role;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.net.InetAddress;

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.server.session.Interruption;
 import dev.tideline.catalog.state.IdentityColumn;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -17,6 +16,7 @@ import dev.tideline.server.copy.ColumnMapping;
 import dev.tideline.server.copy.CopyMemory;
 import dev.tideline.server.copy.PacedRecords;
 import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Repeats;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;

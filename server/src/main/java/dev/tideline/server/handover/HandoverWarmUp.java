@@ -1,11 +1,11 @@
 package dev.tideline.server.handover;
 
-import dev.tideline.server.access.Verifier;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Plan;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.access.Verifier;
 import dev.tideline.server.handover.HandoverMessage.AllowBytes;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
 import dev.tideline.server.handover.HandoverMessage.CopyData;

@@ -1,6 +1,5 @@
 package dev.tideline.server.handover;
 
-import dev.tideline.sql.ObjectStatement;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
@@ -25,6 +24,7 @@ import dev.tideline.server.session.Request;
 import dev.tideline.server.session.RowEncoding;
 import dev.tideline.server.session.Signature;
 import dev.tideline.server.session.StandIn;
+import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Statement;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

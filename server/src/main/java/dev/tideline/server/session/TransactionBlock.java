@@ -36,7 +36,7 @@ final class TransactionBlock {
 
     private final Database database;
     private final Instant now;
-        private final Caller caller;
+    private final Caller caller;
     private final Settings settings;
     private final Settings.Saved settingsBefore;
     private final LoadIdSetting loadId;
@@ -161,8 +161,8 @@ final class TransactionBlock {
         BooleanSupplier isWanted = () -> database.standIn(caller)
                 .filter(other -> other.takesOver(request, System.nanoTime() - beganNanos))
                 .isPresent();
-        BooleanSupplier canRepeat =
-                () -> !caller.untoldCommit().exists() && caller.client().repeats().taken() == 0;
+        BooleanSupplier canRepeat = () ->
+                !caller.untoldCommit().exists() && caller.client().repeats().taken() == 0;
         return switch (caller.interruption().departure().write(request, here, isWanted, canRepeat)) {
             case Departure.Written(String tag) -> tag;
             case Departure.Left(Request again) -> {

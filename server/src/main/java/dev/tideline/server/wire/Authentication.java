@@ -1,8 +1,8 @@
 package dev.tideline.server.wire;
 
-import dev.tideline.columns.Cancellation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.access.Account;
@@ -28,11 +28,16 @@ final class Authentication {
         this.certificateHash = certificateHash;
     }
 
-    Account admit(String user, InetAddress from, MessageReader in, MessageWriter out, LoginClock clock) throws IOException {
+    Account admit(String user, InetAddress from, MessageReader in, MessageWriter out, LoginClock clock)
+            throws IOException {
         if (user == null || user.isEmpty()) {
             throw new SqlException(SqlState.INVALID_AUTHORIZATION, "no user name was given");
         }
-        return logins.recorded(user, from, "SQL", () -> Cancellation.call(clock, () -> logIn(user, from, () -> clock.await(() -> response(in)), out)));
+        return logins.recorded(
+                user,
+                from,
+                "SQL",
+                () -> Cancellation.call(clock, () -> logIn(user, from, () -> clock.await(() -> response(in)), out)));
     }
 
     /** Records it, and gives it back to be thrown. */
@@ -41,7 +46,8 @@ final class Authentication {
         return refusal;
     }
 
-    private Account logIn(String user, InetAddress from, LoginClock.Read<WireMessage> in, MessageWriter out) throws IOException {
+    private Account logIn(String user, InetAddress from, LoginClock.Read<WireMessage> in, MessageWriter out)
+            throws IOException {
         Account account = logins.builtIn();
         if (!logins.needsNoPassword(user, from)) {
             Logins.Challenge challenge = logins.challenge(user, from);
@@ -69,7 +75,8 @@ final class Authentication {
     }
 
     /** Returns this node's proof, not yet sent, if the client's was right. */
-    private Optional<String> exchangeProofs(Verifier verifier, LoginClock.Read<WireMessage> in, MessageWriter out) throws IOException {
+    private Optional<String> exchangeProofs(Verifier verifier, LoginClock.Read<WireMessage> in, MessageWriter out)
+            throws IOException {
         out.begin('R').int32(SASL);
         Scram.mechanisms(certificateHash).forEach(out::string);
         out.int8(0).end().flush();

@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -181,7 +180,8 @@ public final class SqlListener implements AutoCloseable {
                     case StartUp.Start(Map<String, String> startup)
                     when startup.containsKey(Founder.PARAMETER) -> {
                         // Until there is a cluster, only the built-in administrator can log in.
-                        authentication.admit(startup.get("user"), socket.getInetAddress(), startUp.in(), startUp.out(), clock);
+                        authentication.admit(
+                                startup.get("user"), socket.getInetAddress(), startUp.in(), startUp.out(), clock);
                         found();
                         startUp.out().begin('Z').int8('I').end().flush();
                     }

@@ -1,7 +1,5 @@
 package dev.tideline.catalog.copy;
 
-import java.util.stream.IntStream;
-import dev.tideline.transport.Lane;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Users;
@@ -9,6 +7,7 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
+import dev.tideline.transport.Lane;
 import dev.tideline.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The latest users that a node knows of. A slow one has a neighbour read them, since its own copy would first have to apply all
@@ -115,7 +115,8 @@ public final class LatestUsers {
                     if (answer.catalog() != copy.state().identity() || answer.era() != before.era()) {
                         throw new IllegalStateException("node " + node + " has another history");
                     }
-                    return new Known(answer.era(), answer.version(), answer.users().orElse(before.users()));
+                    return new Known(
+                            answer.era(), answer.version(), answer.users().orElse(before.users()));
                 })
                 .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }

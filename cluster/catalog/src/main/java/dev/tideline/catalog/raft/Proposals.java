@@ -231,7 +231,8 @@ public final class Proposals {
         return voters.get(attempt / 2 % voters.size());
     }
 
-    private boolean catchUpWith(int way, Receipt receipt, boolean far, Duration patience, Consumer<Fate> beforeWaiting) throws InterruptedException {
+    private boolean catchUpWith(int way, Receipt receipt, boolean far, Duration patience, Consumer<Fate> beforeWaiting)
+            throws InterruptedException {
         boolean broughtAll = receipt.deltas().through() >= receipt.version();
         for (long poll = 0;
                 poll < patience.toMillis() / POLL_MILLIS && !liveness.waitsInVain(poll * POLL_MILLIS);

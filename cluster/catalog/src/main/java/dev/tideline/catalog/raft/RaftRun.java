@@ -1,6 +1,5 @@
 package dev.tideline.catalog.raft;
 
-import org.apache.ratis.server.protocol.TermIndex;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Ancestry;
@@ -37,6 +36,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;

@@ -200,7 +200,8 @@ class QuorumReadsTest {
         // Both are queued in one turn of the thread, so that no retry comes between them.
         reader.transport().execute(() -> {
             var _ = reader.reads().read();
-            reader.transport().execute(() -> sent.complete(reader.transport().traffic().messages()));
+            reader.transport()
+                    .execute(() -> sent.complete(reader.transport().traffic().messages()));
         });
         return sent.join();
     }

@@ -95,7 +95,7 @@ class OpenSlowNodeIssuesTest {
         String answer;
         do {
             answer = session.query("CREATE TABLE IF NOT EXISTS another (k INTEGER)");
-        } while (answer.contains("57014"));
+        } while (answer.contains("57014") || answer.contains("58000"));
         assertThat(answer).endsWith("CREATE TABLE, I");
         assertThat(CLUSTER.query(0, "SELECT count(*) FROM another")).containsExactly("0");
     }
@@ -122,11 +122,11 @@ class OpenSlowNodeIssuesTest {
     private static String logIn(String password) {
         while (true) {
             try {
-                Connections.open(Connections.as(CLUSTER.url(SLOW), "ann", password))
+                Connections.open(Connections.as(CLUSTER.url(SLOW), "ann", password) + "?sslmode=disable")
                         .close();
                 return "in";
             } catch (SQLException refusal) {
-                if (!"57P03".equals(refusal.getSQLState())) {
+                if (!List.of("57P03", "58000").contains(String.valueOf(refusal.getSQLState()))) {
                     return String.valueOf(refusal.getSQLState());
                 }
             }
