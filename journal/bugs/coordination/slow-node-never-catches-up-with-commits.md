@@ -2,7 +2,7 @@
 
 Status: open
 
-In short: lone writes now go to a helper; the network thread still starves, and what must stay on the node still waits.
+In short: lone writes and definitions go to a helper, on a thread of their own, and the case holds; what must stay on the node still waits.
 
 2027-01-10. An independent model review of stalls stopped one follower for 95 ms of every 100, while the others took 50 small commits a second. A `COPY` through that node took 29.6 s, and a lookup 5.5 s.
 
@@ -30,6 +30,24 @@ One run each, of 15 to 20 s, on five cores of a busy machine. All rows have writ
 
 **Real time was taken out again,** since it [froze a node](real-time-thread-freezes-a-slow-node.md). That gives up the last row of the table. Without it, on three cores of a machine with a load of 130 to 210, the case's worst `COPY` took 34 s and its worst lookup 20 s, against 2.2 and 1.5 s without others' commits. Having the appliers sleep for 5 ms between entries, rather than yield, gave 36 and 26 s in one run, and was dropped. Far fewer threads are the likelier cure, and were not tried.
 
-**Still open.** A block's `UPDATE` or upsert, a write with `RETURNING`, a definition and a large `COPY` wait for the copy. So may a write that began before the verdict. In one run with real time that got `58000`, since the network thread ran, and so its read's patience did too. A slow node whose voters are well now waits. Even with real time, the case's worst times were 4.5 and 4.3 s, against a limit of 2 s over the healthy time. A young collection takes 1.5 s there.
+**What made the case hold.** Thread dumps and a count of messages showed three more causes.
+- The network thread got 7 ms a second and needed more, but only 3% of its work was for the node's own clients. They now have [a thread of their own](../../decisions/coordination/a-thread-for-handovers.md).
+- A node that misses its pings is called down, and so no longer slow. Every read of the catalog then asked it again, and brought it entries. Voters that are down are now spared too. And a copy of a commit goes to a node that was only late before it goes to a slow one.
+- A `COPY` that began just before the verdict stayed for good. It is now cancelled at its next wait, and begins again on a helper (`Departure`). A `Withdraw` can be given up once the stream's verdict has come, and the read after a commit applies nothing more.
 
-**Tests.** `PassedStatementTest`, `SlowGatewayTest.otherNodesDescribeAndRunItsLoneWrites` and `SharedReadsTest.aSlowNodeAppliesOthersEntriesOnlyAsFarAsTheLastDefinition`. `OpenSlowNodeIssuesTest` has the expected failures: a debugger's breakpoints keep a slow node from applying anything. A lone `INSERT` was answered there, in one trial as a control. Nothing tests the network thread's starving, which is a matter of time.
+Lone definitions are now passed on too.
+
+| the case, on four cores of a machine with a load of 100 to 300: worst, in s | `COPY` | lookup |
+|---|---|---|
+| before | 44 | 27 |
+| with the last two mends, in 24 s of the same load | 14 | 7.4 |
+| and the thread | 5.9, 4.9, 5.2 | 1.6, 1.2, 1.2 |
+| that, without others' commits | 0.6, 0.6, 0.9 | 0.3, 0.4, 0.3 |
+
+In a run that listed each `COPY`, the worst was the one under way as the fault began. The others took 0.5 to 1.3 s.
+
+**Cost.** A thread on each node. Each `COPY` that may be alone copies its first megabyte once more. A write that leaves has a row with `57014` in the audit trail, and counts as a failed write in the metrics.
+
+**Still open.** A block's `UPDATE`, upsert or definition, a write with `RETURNING`, a change to users and a large `COPY` wait for the copy. So does a write whose own entry may be in the log already. Applying an entry is no cheaper. A young collection takes 1.5 s there.
+
+**Tests.** `DepartureTest`, `PassedStatementTest`, `LaggingCopyTest`, `TransportTest.handoversPassWhileTheNetworkThreadsAreBusy`, `SlowGatewayTest.otherNodesDescribeAndRunItsLoneWrites`, and cases of `SharedReadsTest`, `QuorumReadsTest` and `SharedCommitsTest`. In `OpenSlowNodeIssuesTest` a debugger's breakpoints keep a slow node from applying anything. It has the expected failures, and a definition that is answered.

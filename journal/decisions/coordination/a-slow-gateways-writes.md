@@ -17,4 +17,6 @@ In short: a helper runs a lone write whole again, and asks leave to commit; plai
 
 The helper has a real `Session`, so locks, load ids, the audit trail and timeouts exist once. The leave is asked when the statement first asks whether it is the last, which is before it takes any key's turn. So the gateway's pause holds up no other writer.
 
+Since then a helper runs lone definitions too, and a write that has begun on the gateway can leave it. For the statement that is a cancel, so the rule that a cancel saves nothing is the only one needed.
+
 **Cost.** If the helper dies between the leave and its verdict, the client gets `40003`, from a node that it never chose. So only a node that is stopped in bursts, or has been slow for four seconds, passes writes on: in one run on 200 machines, 31 called themselves slow. It takes two faults at once, and a window of about one pause. A helper that is only paused is waited for, for 20 s. An attempt that the gateway gives up is in the helper's audit trail as cancelled.

@@ -122,7 +122,7 @@ class OpenSlowNodeIssuesTest {
     private static String logIn(String password) {
         while (true) {
             try {
-                Connections.open(Connections.as(CLUSTER.url(SLOW), "ann", password) + "?sslmode=disable")
+                Connections.open(Connections.as(CLUSTER.url(SLOW), "ann", password) + "&sslmode=disable")
                         .close();
                 return "in";
             } catch (SQLException refusal) {
