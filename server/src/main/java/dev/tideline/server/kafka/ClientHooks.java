@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.network.Selectable;
 
 /**
@@ -25,13 +26,14 @@ final class ClientHooks {
     private final Metadata metadata;
 
     /** Takes a new consumer, which has not yet connected to anything. */
-    ClientHooks(KafkaConsumer<?, ?> consumer, Predicate<InetSocketAddress> isAllowed) {
+    ClientHooks(KafkaConsumer<?, ?> consumer, Predicate<InetSocketAddress> isAllowed, MemoryPool answers) {
         try {
             Object delegate = valueOf(consumer, "delegate");
             Object network = valueOf(valueOf(delegate, "client"), "client");
             Object selector = valueOf(network, "selector");
             metadata = (Metadata) valueOf(delegate, "metadata");
             field(selector, "maxReceiveSize").setInt(selector, LARGEST_ANSWER);
+            field(selector, "memoryPool").set(selector, answers);
             InvocationHandler guard = (_, method, arguments) -> {
                 if (method.getName().equals("connect") && !isAllowed.test((InetSocketAddress) arguments[1])) {
                     throw new IOException("The address is not allowed");

@@ -34,6 +34,8 @@ import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.common.memory.MemoryPool;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,19 +56,33 @@ public final class TopicClient implements AutoCloseable {
     private final String topic;
     private final KafkaConsumer<@Nullable Utf8Span, @Nullable Utf8Span> consumer;
     private final ClientHooks hooks;
+    private final Optional<FetchTurn> turn;
     private final List<TopicPartition> assigned = new ArrayList<>();
     private final List<TopicPartition> followed = new ArrayList<>();
     private Optional<String> refusedBroker = Optional.empty();
-    private long polledBytes;
+    private long bytesLeftInPoll;
 
-    /** It connects to nothing yet. */
+    /** For questions about offsets. It connects to nothing yet. */
     public TopicClient(KafkaConnection connection, String topic, String clientId) {
+        this(connection, topic, clientId, Optional.empty());
+    }
+
+    /** For messages too. Any call may then throw {@link NoTurn}. */
+    public TopicClient(KafkaConnection connection, String topic, String clientId, FetchTurn turn) {
+        this(connection, topic, clientId, Optional.of(turn));
+    }
+
+    private TopicClient(KafkaConnection connection, String topic, String clientId, Optional<FetchTurn> turn) {
+        this.turn = turn;
         this.connection = connection;
         this.topic = topic;
         this.consumer = this.<KafkaConsumer<@Nullable Utf8Span, @Nullable Utf8Span>>asking(() -> new KafkaConsumer<
                 @Nullable Utf8Span, @Nullable Utf8Span>(
                 ClientSettings.of(connection, clientId), (_, key) -> spanOf(key), (_, value) -> counted(value)));
-        this.hooks = new ClientHooks(consumer, address -> admit(address.getHostString(), address.getPort()));
+        this.hooks = new ClientHooks(
+                consumer,
+                address -> admit(address.getHostString(), address.getPort()),
+                turn.map(own -> own.pool(consumer::wakeup)).orElse(MemoryPool.NONE));
     }
 
     /** The first offsets that Kafka still has. */
@@ -128,9 +144,9 @@ public final class TopicClient implements AutoCloseable {
         });
     }
 
-    /** The messages are surely of the topic that has the saved id. */
-    public Polled poll(Duration wait, TopicOffsets saved) {
-        polledBytes = 0;
+    /** The messages are surely of the topic that has the saved id. Only the last takes them past the bytes. */
+    public Polled poll(Duration wait, TopicOffsets saved, long maxBytes) {
+        bytesLeftInPoll = Math.min(maxBytes, ClientSettings.FETCH_BYTES);
         ConsumerRecords<@Nullable Utf8Span, @Nullable Utf8Span> records = asking(() -> consumer.poll(wait));
         // A fetch names its topic by the id that the consumer knew, and it never goes back to an earlier one.
         if (!records.nextOffsets().isEmpty() || !hooks.topicId(topic).isEmpty()) {
@@ -214,6 +230,8 @@ public final class TopicClient implements AutoCloseable {
                 throw notAllowed();
             }
         }
+        turn.ifPresent(own -> own.noteBrokers(
+                (int) all.stream().map(PartitionInfo::leader).distinct().count()));
         return all.stream()
                 .map(each -> new TopicPartition(topic, each.partition()))
                 .toList();
@@ -257,6 +275,8 @@ public final class TopicClient implements AutoCloseable {
     private <T> T asking(Supplier<T> request) {
         try {
             return request.get();
+        } catch (WakeupException _) {
+            throw new NoTurn();
         } catch (OffsetOutOfRangeException failure) {
             Map.Entry<TopicPartition, Long> lost =
                     failure.offsetOutOfRangePartitions().entrySet().iterator().next();
@@ -296,10 +316,10 @@ public final class TopicClient implements AutoCloseable {
      * deserializer throws, it hands over the messages before that one, and tries that one again in the next poll.
      */
     private @Nullable Utf8Span counted(byte @Nullable [] value) {
-        if (polledBytes > ClientSettings.FETCH_BYTES) {
+        if (bytesLeftInPoll < 0) {
             throw new KafkaException("The poll is full");
         }
-        polledBytes += value == null ? 0 : value.length;
+        bytesLeftInPoll -= value == null ? 0 : value.length;
         return spanOf(value);
     }
 

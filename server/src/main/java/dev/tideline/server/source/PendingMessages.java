@@ -23,7 +23,7 @@ final class PendingMessages {
 
     private static final long MOST_BYTES = 32 << 20;
 
-    /** All of a node's readers share this. The rows of one commit may take as much again. */
+    /** A node's readers share this, and those that have a turn to fetch as much again. So may the rows of their commits. */
     private static final long BYTES_OF_NODE = Runtime.getRuntime().maxMemory() / 32;
 
     private final TopicOffsets first;

@@ -9,6 +9,8 @@ import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.server.kafka.FetchTurn;
+import dev.tideline.server.kafka.NoTurn;
 import dev.tideline.server.kafka.TopicClient;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.system.SourceReports.ReaderReport;
@@ -40,6 +42,9 @@ final class SourceReader {
     private static final Duration RETRY_EVERY = Duration.ofSeconds(2);
     private static final Duration STUCK_AFTER = Duration.ofSeconds(30);
 
+    /** While others wait for one. */
+    private static final Duration LONGEST_TURN = Duration.ofSeconds(5);
+
     /** So many conflicts in a row are told of. A few are usual, as when another reader hands over. */
     private static final int QUIET_CONFLICTS = 10;
 
@@ -50,11 +55,13 @@ final class SourceReader {
     private final IntSupplier readersOnNode;
     private final MessageSaver saver;
     private final Thread thread;
+    private final FetchTurn turn = new FetchTurn();
 
     private final Map<Integer, Long> ends = new ConcurrentHashMap<>();
     private volatile Optional<SqlException> problem = Optional.empty();
     private volatile boolean hasStarted;
     private volatile boolean isStopped;
+    private volatile boolean isInLine;
     private volatile long beatNanos = System.nanoTime();
     private int conflicts;
 
@@ -91,8 +98,14 @@ final class SourceReader {
     /** From any thread. */
     ReaderReport report() {
         Optional<SqlException> trouble = System.nanoTime() - beatNanos > STUCK_AFTER.toNanos()
-                ? Optional.of(new SqlException(
-                        SqlState.UNREACHABLE, "A commit has taken over 30 s. Someone may have locked a table."))
+                ? Optional.of(
+                        isInLine
+                                ? new SqlException(
+                                        SqlState.RESOURCE_LIMIT,
+                                        "It has waited over 30 s behind the node's other sources, for room to fetch.")
+                                : new SqlException(
+                                        SqlState.UNREACHABLE,
+                                        "A commit has taken over 30 s. Someone may have locked a table."))
                 : problem;
         return new ReaderReport(
                 source.id(),
@@ -109,7 +122,9 @@ final class SourceReader {
     private void run() {
         while (!isStopped) {
             try {
-                read();
+                readInTurn();
+            } catch (NoTurn _) {
+                // It lines up next.
             } catch (IOException | RuntimeException | OutOfMemoryError | LinkageError | StackOverflowError failure) {
                 SqlException error = Errors.forClient(source.toString(), failure);
                 if (error.state() == SqlState.CONCURRENT_CHANGE && ++conflicts < QUIET_CONFLICTS) {
@@ -122,32 +137,54 @@ final class SourceReader {
         }
     }
 
+    private void readInTurn() throws IOException {
+        isInLine = true;
+        turn.awaitIfNeeded();
+        beatNanos = System.nanoTime();
+        isInLine = false;
+        try {
+            if (!isStopped) {
+                read();
+            }
+        } finally {
+            turn.end();
+        }
+    }
+
+    /** Until it is stopped, or gives up its turn. */
     private void read() throws IOException {
         CatalogState state = catalog.read();
         TopicOffsets saved = state.sources().source(source.id()).offsets();
         String name = source.definition().topic();
         connection.require(state.directory().permissionsOf(source.owner()), name);
-        try (TopicClient topic = new TopicClient(connection, name, "tideline-source-" + source.id())) {
+        try (TopicClient topic = new TopicClient(connection, name, "tideline-source-" + source.id(), turn)) {
             topic.requireAll(saved, this::isOwn);
             topic.follow(saved, this::isOwn);
             PendingMessages pending = new PendingMessages(saved);
             Optional<SqlException> unreachable = askLeaders(topic);
             hasStarted = true;
             long askedNanos = System.nanoTime();
+            long beganNanos = askedNanos;
             long savedNanos = askedNanos - COMMIT_EVERY.toNanos();
             while (!isStopped) {
                 beatNanos = System.nanoTime();
                 topic.follow(saved, this::isOwn);
                 poll(topic, saved, pending);
-                if (pending.isFull(readersOnNode.getAsInt())
-                        || System.nanoTime() - savedNanos >= COMMIT_EVERY.toNanos()) {
+                if (pending.isFull(sharers()) || System.nanoTime() - savedNanos >= COMMIT_EVERY.toNanos()) {
                     ends.putAll(topic.knownEnds());
                     if (!pending.isEmpty()) {
-                        saveAll(pending, topic);
+                        if (!saveAll(pending, topic)) {
+                            return;
+                        }
                         savedNanos = System.nanoTime();
                         settle(unreachable);
-                    } else if (ends.entrySet().stream().allMatch(end -> pending.next(end.getKey()) >= end.getValue())) {
+                    } else if (hasCaughtUp(pending)) {
                         settle(unreachable);
+                    }
+                    boolean isDone = unreachable.isEmpty() && hasCaughtUp(pending);
+                    if (turn.isWantedByOthers()
+                            && (isDone || System.nanoTime() - beganNanos > LONGEST_TURN.toNanos())) {
+                        return;
                     }
                 }
                 if (System.nanoTime() - askedNanos >= ASK_LEADERS_EVERY.toNanos()) {
@@ -162,7 +199,7 @@ final class SourceReader {
     private void poll(TopicClient topic, TopicOffsets saved, PendingMessages pending) throws IOException {
         TopicClient.Polled polled;
         try {
-            polled = topic.poll(POLL, saved);
+            polled = topic.poll(POLL, saved, PendingMessages.maxBytes(sharers()));
         } catch (OutOfMemoryError failure) {
             SqlException shortage = Heap.survive(failure);
             saveAll(pending, topic);
@@ -171,18 +208,33 @@ final class SourceReader {
         pending.add(polled);
     }
 
-    /** At a bad message it tries that one again and again, so that no later one of any partition gets ahead meanwhile. */
-    private void saveAll(PendingMessages pending, TopicClient topic) throws IOException {
+    /**
+     * At a bad message it tries that one again and again, so that no later one of any partition gets ahead meanwhile.
+     * False if it has stopped doing so, since others want its turn.
+     */
+    private boolean saveAll(PendingMessages pending, TopicClient topic) throws IOException {
         while (!pending.isEmpty() && !isStopped) {
             beatNanos = System.nanoTime();
-            Optional<SqlException> bad = saver.saveSome(pending, PendingMessages.maxBytes(readersOnNode.getAsInt()));
+            Optional<SqlException> bad = saver.saveSome(pending, PendingMessages.maxBytes(sharers()));
             conflicts = 0;
             if (bad.isPresent()) {
                 askLeaders(topic);
                 tell(bad.get());
                 rest(RETRY_EVERY);
+                if (turn.isWantedByOthers()) {
+                    return false;
+                }
             }
         }
+        return true;
+    }
+
+    private boolean hasCaughtUp(PendingMessages pending) {
+        return ends.entrySet().stream().allMatch(end -> pending.next(end.getKey()) >= end.getValue());
+    }
+
+    private int sharers() {
+        return turn.sharers(readersOnNode.getAsInt());
     }
 
     /** The partitions whose leaders do answer go on meanwhile. */
