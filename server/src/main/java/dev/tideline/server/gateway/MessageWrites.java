@@ -8,6 +8,8 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.table.MessageTarget;
+import dev.tideline.columns.table.RowChecks;
+import dev.tideline.columns.table.Table;
 import dev.tideline.server.kafka.BadMessages;
 import dev.tideline.server.kafka.BatchMustEnd;
 import dev.tideline.server.kafka.KafkaMessage;
@@ -26,6 +28,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +60,7 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
     }
 
     private String delete(BoundTarget target, List<KafkaMessage> messages, Request request, WriteStatement write) {
-        Batch keys = target.keys().keys(messages, placesOf(messages, message -> message.value() == null));
+        Batch keys = keysOfMessages(target, messages, message -> message.value() == null);
         List<Planner.Parameter> parameters = new ArrayList<>();
         StringJoiner listed = new StringJoiner(", ");
         for (int row = 0; row < keys.size(); row++) {
@@ -87,7 +90,9 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
             return 0;
         }
         Batch admitted = admit(
-                target, target.completing.apply(target.values().values(messages, places, add.errors()::get)), places);
+                target.door.checks()::admit,
+                target.completing.apply(target.values().values(messages, places, add.errors()::get)),
+                places);
         if (target.key.isEmpty()) {
             target.door.addRowsUncounted(target.action, admitted);
             return admitted.size();
@@ -99,25 +104,35 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
         return statements.stream().mapToLong(Batch::size).sum();
     }
 
-    private static Batch admit(BoundTarget target, Batch rows, int[] places) {
-        return Tentative.value(() -> target.door.checks().admit(rows)).orElseThrow(() -> {
+    /** Rounded and cut as the same values are in a row. */
+    private static Batch keysOfMessages(
+            BoundTarget target, List<KafkaMessage> messages, Predicate<KafkaMessage> wanted) {
+        int[] places = placesOf(messages, wanted);
+        Table whole = target.door.table();
+        var ofKey = new Table(
+                whole.id(), whole.name(), target.key.stream().map(whole::column).toList(), List.of(), 1);
+        return admit(keys -> RowChecks.admit(ofKey, keys), target.keys().keys(messages, places), places);
+    }
+
+    private static Batch admit(UnaryOperator<Batch> checks, Batch rows, int[] places) {
+        return Tentative.value(() -> checks.apply(rows)).orElseThrow(() -> {
             Map<Integer, SqlException> bad = new TreeMap<>();
-            findBad(target, rows, 0, rows.size(), (row, cause) -> bad.put(places[row], cause));
+            findBad(checks, rows, 0, rows.size(), (row, cause) -> bad.put(places[row], cause));
             return new BadMessages(bad);
         });
     }
 
     private static void findBad(
-            BoundTarget target, Batch rows, int from, int count, BiConsumer<Integer, SqlException> bad) {
+            UnaryOperator<Batch> checks, Batch rows, int from, int count, BiConsumer<Integer, SqlException> bad) {
         try {
-            target.door.checks().admit(Batches.slice(rows, from, count));
+            Batch _ = checks.apply(Batches.slice(rows, from, count));
         } catch (SqlException failure) {
             Tentative.requireCausedByValues(failure);
             if (count == 1) {
                 bad.accept(from, failure);
             } else {
-                findBad(target, rows, from, count / 2, bad);
-                findBad(target, rows, from + count / 2, count - count / 2, bad);
+                findBad(checks, rows, from, count / 2, bad);
+                findBad(checks, rows, from + count / 2, count - count / 2, bad);
             }
         }
     }
@@ -126,8 +141,7 @@ record MessageWrites(Planner planner, TableProbes probes, RowCorrections correct
     private static List<@Nullable Object> keysOf(BoundTarget target, Batch rows, List<KafkaMessage> messages) {
         List<Vector> ofRows = rows.columns(target.key);
         List<Vector> ofKeys = target.deletes
-                ? target.keys()
-                        .keys(messages, placesOf(messages, message -> message.key() != null))
+                ? keysOfMessages(target, messages, message -> message.key() != null)
                         .columns()
                 : List.of();
         List<@Nullable Object> keys = new ArrayList<>(messages.size());

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What sources do with a real broker. Each test has topics and tables of its own. */
@@ -295,6 +296,24 @@ class KafkaSourceTest {
         }
         assertThat(rig.rows("SELECT count(*), count(DISTINCT c0) FROM wide")).containsExactly("70000|70000");
         rig.run("DROP TABLE wide CASCADE");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "millis, TIMESTAMP(3), 2027-01-01 00:00:00.123456, 2027-01-02 00:00:00.123456",
+        "cut, VARCHAR(3), 'abc  ', 'def  '",
+        "padded, CHAR(4), 'ab ', 'cd   '"
+    })
+    void aMessagesKeyIsFittedToItsColumnAsARowsIs(String name, String type, String old, String next) throws Exception {
+        rig.brokers.createTopic(name, 1);
+        rig.send(name, old + "=>", "%s=>{'id': '%<s', 'v': 2}".formatted(next));
+        rig.run("""
+                CREATE TABLE %1$s (id %2$s PRIMARY KEY, v INT);
+                INSERT INTO %1$s VALUES ('%3$s', 1);
+                CREATE SOURCE %1$s FROM CONNECTION kafka TOPIC '%1$s' INTO %1$s
+                    ON TOMBSTONE DELETE REJECTS INTO %1$s_rejects""".formatted(name, type, old));
+        rig.awaitMessages(name, 2);
+        assertThat(rig.rows("SELECT v FROM " + name)).containsExactly("2");
     }
 
     @Test
