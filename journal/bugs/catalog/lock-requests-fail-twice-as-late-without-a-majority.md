@@ -20,6 +20,6 @@ In short: a request that was never saved was released all the same, through a se
 Those at the gate still sat out another's timeout and then their own. And the gate opened for all of them at once, just when the catalog could least bear it.
 
 Now the gate never opens. If a command gets no answer, and no other of its gate has had one meanwhile, whoever has waited for half of its time fails with it. Later ones get their own try, so none waits for more than about one and a half timeouts.
-A request in doubt is released in the background, and its client waits a second for that.
+A request in doubt is released in the background, and its client waits a second for that. In one run all 40 calls failed after 10 s.
 
 `CommandGateTest` has each of these. They replace its test that the gate opens.

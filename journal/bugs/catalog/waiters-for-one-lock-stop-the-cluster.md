@@ -26,4 +26,4 @@ Now `CommandGate` lets four requests for a key, and four releases, leave a node 
 | a gate that opened for all once nothing had ended for 2 s | no answer in 20 s, and in 30 s: starved nodes opened it |
 | a gate that opens only after a command got no answer, and fewer looks | 7.5 s, and 0.3 s while they all hung up |
 
-The last two changes were not timed apart. What is left was not profiled; each request is also a query to plan and run.
+The last two changes were not timed apart. What is left is [that of any burst of statements](../coordination/burst-of-statements-stalls-cold-nodes.md).

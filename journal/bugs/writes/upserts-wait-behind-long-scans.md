@@ -26,7 +26,7 @@ In short: such a commit had holders read back the files that it had just shipped
 | and one slow disk | 1,498, 3,157 | | 635, 1,348 |
 | MB read on idle disks | 322 | | 119 |
 
-The p99 beside scans is still far from the idle one, and so was the dashboards' in that run (3,026). Its cause is not known.
+The p99 beside scans is still far from the idle one, and so was the dashboards' in that run (3,026). See the last section.
 
 **Tests.** `WriteSetTest.aCommitDoesNotHaveHoldersReadWhatItHasJustShipped`, `WriteSetTest.keysAreEachFoundOnceBySeveralThreadsAndPastASilentHolder` and `SearchPatienceTest`.
 
@@ -35,3 +35,15 @@ The p99 beside scans is still far from the idle one, and so was the dashboards' 
 **Wrong guesses.** That the search had neither the short lane nor a second replica: it had both. And that lone upserts would show it: five workloads of those, on 32 partitions, stayed under 1.5 s. It takes a commit that also appends to another table.
 
 **A lead.** A rewrite that has lost once holds the table's turn while it reads its parts, as upkeep.
+
+## What is left is the catalog's
+The same day ran once more, with the source's thread sampled ten times a second by a patch that was not kept. Commits took 1.3 s at p99 on idle disks, 6.1 s beside the scans, and 4.1 s with a slow disk too.
+
+| while it was not waiting for messages, the thread waited for | samples | longest |
+|---|--:|--:|
+| the catalog, to save or read | 132 | 2.7 s |
+| replicas, to store its files | 59 | under 0.6 s |
+| the search for keys | 36 | under 0.6 s |
+
+Both waits of over a second were for one entry of the log, as a phase's scans began, and the leader changed during or just after each. So this is [the stall on saturated cores](../catalog/writes-stall-on-saturated-cores.md), or a log that shares a busy disk. We did not tell those apart.
+No rewrite that was saved had taken the table's turn, so the lead above played no part.

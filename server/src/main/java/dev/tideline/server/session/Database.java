@@ -93,6 +93,8 @@ public interface Database {
         /** Call just before a commit. A hang-up during a wait for a lock may have been hidden behind the rest of a batch. */
         public void claimLocks(WriteSet changes) {
             if (settings.locks().hasWaited()) {
+                // A socket's timed read gives up untried if its thread stalls as it begins, so one look can miss.
+                interruption.requireClient();
                 interruption.requireClient();
             }
             settings.locks().claimFor(changes);
