@@ -127,7 +127,12 @@ final class StatusCommand implements Callable<Integer> {
     /** A slow node is named, but costs no copy and no answer, so it may be restarted or served like any other. */
     private void showFaults(StreamingClient client) throws SQLException {
         List<String[]> sick = new ArrayList<>();
-        client.run("SELECT node, fault FROM system.nodes WHERE fault <> '' ORDER BY node", sick::add);
+        try {
+            client.run("SELECT node, fault FROM system.nodes WHERE fault <> '' ORDER BY node", sick::add);
+        } catch (SQLException e) {
+            // As for the disks: during an upgrade, this asks nodes that have no such column.
+            System.out.println("sick     unknown (" + e.getSQLState() + ")");
+        }
         sick.stream().limit(MOST_LISTED).forEach(row -> System.out.printf("sick     node %s: %s%n", (Object[]) row));
         String cut = sick.stream()
                 .filter(row -> row[1].contains("no link"))

@@ -5,6 +5,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -116,6 +117,7 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
                         .otherDefinitions(id, reached, later)
                         .orElseThrow(() -> forgotten(definition(later, id).orElseThrow()))
                         .forEach(host::requireUnchanged);
+                requireUnconverted(id, later);
             }
         }
         target = later;
@@ -241,6 +243,23 @@ final class CommitReader implements StandingQuery.Cluster, AutoCloseable {
                             : new CommitRange.Change(before, after, inserted));
         }
         return new CommitRange(reached.version(), changes);
+    }
+
+    /** A conversion stores every row anew, and nothing tells those from the rows that were inserted. */
+    private void requireUnconverted(long table, CatalogState later) {
+        Table after = definition(later, table).orElseThrow();
+        if (conversions(after) > conversions(definition(reached, table).orElseThrow())) {
+            throw new SqlException(
+                    SqlState.WRONG_STATE,
+                    "a change of a column's type has rewritten \"%s\" after commit %d, so its old rows would pass for new. Subscribe again."
+                            .formatted(after.name(), node.catalog().commitNumber(reached.version())));
+        }
+    }
+
+    private static long conversions(Table table) {
+        return table.alterations().stream()
+                .filter(change -> change instanceof Alteration.Dropped dropped && dropped.successor() > 0)
+                .count();
     }
 
     private SqlException forgotten(Table table) {

@@ -234,6 +234,19 @@ class SubscribeTest {
     }
 
     @Test
+    void rowsThatAConversionStoresAgainAreNotNew() throws Exception {
+        run("CREATE TABLE alarms AS SELECT 1 AS n, 1 AS level");
+        try (Subscriber whole = subscribe("SELECT n FROM alarms");
+                Subscriber fresh = subscribe("SELECT n FROM alarms FROM NOW")) {
+            run("ALTER TABLE alarms ALTER level TYPE bigint", "INSERT INTO alarms VALUES (2, 2)");
+            assertThat(fresh.take(1)).containsExactly("2");
+            run("ALTER TABLE alarms ALTER level TYPE text", "INSERT INTO alarms VALUES (3, 'high')");
+            assertThat(whole.take(3)).containsExactlyInAnyOrder("1", "2", "3");
+            assertThat(fresh.end()).isEqualTo("55000");
+        }
+    }
+
+    @Test
     void aRevokeEndsItBeforeAnyLaterRow() throws Exception {
         run("CREATE USER rita PASSWORD 'x' IN ROLE reader", "CREATE TABLE wages AS SELECT 1 AS n");
         try (Subscriber rita =
