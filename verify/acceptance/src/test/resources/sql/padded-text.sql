@@ -62,7 +62,7 @@ SELECT id, (SELECT count(*) FROM (SELECT c FROM pads WHERE id <= p.id EXCEPT SEL
 SELECT id, (SELECT count(*) FROM (SELECT id FROM pads WHERE c = p.m UNION SELECT id FROM pads WHERE d = p.m) either) FROM (SELECT id, coalesce(c, t) AS m FROM pads) p
 SELECT id, (SELECT concat(p.m, count(*)) FROM pads WHERE c >= p.m) FROM (SELECT id, CASE WHEN id = 1 THEN d ELSE c END AS m FROM pads) p
 SELECT id, greatest(c, d), least(c, d), greatest(d, c, t), least(c, 'b '), greatest(t, c) FROM pads
-SELECT id, nullif(c, v), nullif(rtrim(t), c), nullif(c, d), nullif(c, 'b'), nullif('a ', c), nullif('b ', c) FROM pads
+SELECT id, nullif(c, rtrim(t))::text, nullif(c, t), nullif(v, c), c = t, c = v, c IN (t, v), nullif(c, v), nullif(rtrim(t), c), nullif(c, d), nullif(c, 'b'), nullif('a ', c), nullif('b ', c) FROM pads
 SELECT m::text, count(*) FROM (SELECT CASE WHEN id = 1 THEN d ELSE c END AS m FROM pads) mixed GROUP BY m
 SELECT min(coalesce(c, t)), max(coalesce(c, t)), count(DISTINCT CASE WHEN id = 1 THEN d ELSE c END), string_agg(coalesce(c, t), '|' ORDER BY id), array_agg(coalesce(c, t) ORDER BY id), json_agg(coalesce(c, t) ORDER BY id) FROM pads
 SELECT id, rank() OVER (ORDER BY m), count(*) OVER (PARTITION BY m), lag(m) OVER (ORDER BY id), lag(c, 1, 'x ') OVER (ORDER BY id), lag(c, 1, d) OVER (ORDER BY id), lag(c, 1, t) OVER (ORDER BY id) FROM (SELECT id, c, d, t, CASE WHEN id = 1 THEN d ELSE c END AS m FROM pads) mixed
@@ -74,6 +74,9 @@ SELECT * FROM (VALUES ('a'::char(3)), ('b'::char(5)), ('c ')) listed
 SELECT id, ARRAY[c, d], ARRAY[c, t], ARRAY[t, c], ARRAY[c] || d, ARRAY[c] || ARRAY[d], array_append(ARRAY[d], c), ARRAY[c] || 'x '::bpchar, ARRAY[c] = ARRAY[d], array_position(ARRAY[c, d], 'a'), ARRAY[c, d] @> ARRAY[d], array_remove(ARRAY[c, d], 'a'), array_to_string(ARRAY[c, d], '|'), ARRAY[c, d]::text[] FROM pads
 SELECT id, coalesce(ARRAY[c], ARRAY[d]), CASE WHEN id < 3 THEN ARRAY[c] ELSE ARRAY[d] END, array_replace(ARRAY[c], 'a', d), array_replace(ARRAY[c], 'a', 'x'), array_append(ARRAY[c], 'x'), array_prepend(d, ARRAY[c]), ARRAY[c] && ARRAY[d] FROM pads
 SELECT unnest(ARRAY[c, d]) FROM pads
+SELECT id, c = 'a'::text, c = 'a '::text, c < 'a '::text, c = ANY ('{"a "}'::text[]), c = ANY ('{"a "}'::varchar[]), c COLLATE "C" FROM pads
+SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY coalesce(c, t)), percentile_disc(ARRAY[0.1, 0.6]) WITHIN GROUP (ORDER BY coalesce(c, t)) FROM pads
+WITH RECURSIVE r (x) AS (SELECT 'a'::bpchar UNION SELECT d FROM r JOIN pads ON c = x) SELECT * FROM r
 SELECT 'a  '::bpchar, 'a  '::text::bpchar, N'a ', octet_length('a '::bpchar), 'a '::bpchar = 'a', '{"a "}'::bpchar[], '12 '::bpchar::int, 'a'::char(3)::bpchar
 CREATE FUNCTION first_code(codes char[]) RETURNS text LANGUAGE sql RETURN concat(codes[1], '|')
 CREATE FUNCTION code_or(code char, other char) RETURNS char LANGUAGE sql RETURN coalesce(code, other)

@@ -14,6 +14,11 @@ public record Column(String name, Type type, boolean nullable, int longest) {
     /** Those of a time that declares none. */
     public static final int ALL_FRACTION_DIGITS = 6;
 
+    public Column {
+        // Earlier builds stored a VARCHAR(n) as a TEXT with a limit.
+        type = longest > 0 && Type.TEXT.equals(type) ? Type.VARCHAR : type;
+    }
+
     public Column(String name, Type type, boolean nullable) {
         this(name, type, nullable, 0);
     }

@@ -129,9 +129,7 @@ final class Parameters {
                 : TypedExpression.of(new Literal(parameter.value(), parameter.type()));
     }
 
-    /** As in PostgreSQL, a parameter takes no length from a CHAR(n), which would pad it in its other uses. */
-    private TypedExpression typed(int index, Type ofFirstUse) {
-        Type type = ofFirstUse.kind() == Type.Kind.BPCHAR ? PaddedTextType.MIXED : ofFirstUse;
+    private TypedExpression typed(int index, Type type) {
         return TypedExpression.of(
                 new TypedExpression.Untyped((String) given.get(index).value(), _ -> {}, true).as(type));
     }

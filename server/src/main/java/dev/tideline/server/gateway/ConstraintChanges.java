@@ -1,5 +1,8 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.sql.typing.TypedExpression;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.columns.table.TextLimits;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Constraint;
 import dev.tideline.catalog.state.Directory;
@@ -93,11 +96,6 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
 
     void addKey(CatalogObject relation, Optional<String> given, List<String> names, Index.Uniqueness uniqueness) {
         List<Integer> columns = ColumnLists.ordinals(names, tableOf(relation));
-        if (columns.stream()
-                .map(tableOf(relation)::column)
-                .anyMatch(column -> PaddedTextType.holdsSpaces(column.type()))) {
-            throw SqlException.notSupported("A key on a BPCHAR with no length (write CHAR(n) or TEXT)");
-        }
         ConstraintNames made = new ConstraintNames(write, relation);
         String name = given.orElseGet(() -> switch (uniqueness) {
             case PRIMARY_KEY -> made.ofIndex(List.of(), "pkey");
@@ -123,6 +121,21 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
                                     write.view().names().viewer().permissions().isUnderPolicies(relation)
                                             ? "A key"
                                             : "Key " + KeyValues.print(table, columns, twice.get())));
+        }
+        if (hasRows) {
+            columns.forEach(column -> refuseLastSpaces(table, column));
+        }
+    }
+
+    private void refuseLastSpaces(Table table, int ordinal) {
+        Column column = table.column(ordinal);
+        if (!PaddedTextType.holdsSpaces(column.type())) {
+            return;
+        }
+        TypedExpression value = TypedExpression.of(new Expression.Reference(ordinal, column.type()));
+        Expression endsInSpace = Conditions.compare(Function.NOT_EQUAL, Coercions.withPadding(value), value);
+        if (probes.anyRow(table, endsInSpace, write.view(), write.caller())) {
+            throw new SqlException(SqlState.NOT_SUPPORTED, TextLimits.spacesInKey(column));
         }
     }
 

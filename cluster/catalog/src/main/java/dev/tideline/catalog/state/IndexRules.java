@@ -60,7 +60,7 @@ record IndexRules(Directory directory, CatalogObject relation) {
     private static void requireEnforceable(Index key, Table table) {
         for (int ordinal : key.columns()) {
             Column column = table.column(ordinal);
-            // The log may have a key on a CHAR of no length, so only the gateway refuses that.
+            // In a key, a CHAR of no length takes no value with last spaces, and so is held as it is compared.
             if (!column.type().isItsOwnKey() && !PaddedTextType.holdsSpaces(column.type())) {
                 throw new Refusal(
                         SqlState.NOT_SUPPORTED,

@@ -24,7 +24,9 @@ public final class TextLimits {
         List<Vector> vectors = new ArrayList<>(batch.columns());
         for (int index = 0; index < vectors.size(); index++) {
             Column column = table.columns().get(index);
-            if (dropsSpaces(table, index) && vectors.get(index) instanceof TextVector padded) {
+            if (PaddedTextType.holdsSpaces(column.type())) {
+                refuseSpacesInKey(table, index, vectors.get(index));
+            } else if (column.type().kind() == Type.Kind.BPCHAR && vectors.get(index) instanceof TextVector padded) {
                 vectors.set(index, cut(padded, column, index));
             } else if (isArrayOfOneLength(column.type()) && vectors.get(index) instanceof TextVector arrays) {
                 vectors.set(index, cutElements(arrays, column, index));
@@ -37,12 +39,21 @@ public final class TextLimits {
         return new Batch(batch.size(), vectors);
     }
 
-    /** A CHAR of no length can get no key now. One that an earlier build gave it still compares what is held. */
-    private static boolean dropsSpaces(Table table, int column) {
-        Type type = table.columns().get(column).type();
-        return PaddedTextType.holdsSpaces(type)
-                ? table.keys().stream().anyMatch(key -> key.columns().contains(column))
-                : type.kind() == Type.Kind.BPCHAR;
+    /** A key compares what is held, so it would take two values for different that differ only in their last spaces. */
+    private static void refuseSpacesInKey(Table table, int column, Vector values) {
+        if (table.keys().stream().noneMatch(key -> key.columns().contains(column))) {
+            return;
+        }
+        for (int row = 0; row < values.size(); row++) {
+            if (values.get(row) instanceof String text && text.endsWith(" ")) {
+                throw new BadRowException(SqlState.NOT_SUPPORTED, spacesInKey(table.column(column)), row, column);
+            }
+        }
+    }
+
+    public static String spacesInKey(Column column) {
+        return "A value that ends in a space is not supported in \"%s\", a BPCHAR with a key. Make it a CHAR(n), or trim the value."
+                .formatted(column.name());
     }
 
     private static boolean isArrayOfOneLength(Type type) {
@@ -92,7 +103,7 @@ public final class TextLimits {
             String value = text.get(row);
             Optional<String> fitted = Optional.ofNullable(value)
                     .map(given -> isPadded ? PaddedTextType.unpadded(given) : given)
-                    .flatMap(given -> longest == 0 ? Optional.of(given) : fit(given, longest));
+                    .flatMap(given -> fit(given, longest));
             if (value != null && fitted.isEmpty()) {
                 throw new BadRowException(
                         SqlState.TEXT_TOO_LONG,

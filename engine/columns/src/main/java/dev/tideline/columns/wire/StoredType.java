@@ -7,7 +7,8 @@ import dev.tideline.columns.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What is sent and stored for a {@link Type}. An array has the precision and scale of its elements. */
+/** What is sent and stored for a {@link Type}. An array has the precision and scale of its elements. A VARCHAR is a TEXT with a
+ * precision of one, which earlier builds ignore. */
 @WireName("Type")
 record StoredType(
         Type.Kind kind,
@@ -31,7 +32,7 @@ record StoredType(
         Type element = type.element();
         return new StoredType(
                 type.kind(),
-                element.precision(),
+                element.isVarchar() ? 1 : element.precision(),
                 element.scale(),
                 type.isArray() ? element.kind() : null,
                 element.enumLabels().orElse(null),
@@ -52,7 +53,8 @@ record StoredType(
         if (labels != null && (labels.name() == null || labels.labels() == null)) {
             throw new MalformedException("An enum is incomplete");
         }
-        Type type = labels == null ? Type.of(named, precision, scale) : labels.type();
+        boolean isVarchar = named == Type.Kind.TEXT && precision == 1;
+        Type type = labels != null ? labels.type() : isVarchar ? Type.VARCHAR : Type.of(named, precision, scale);
         return element == null ? type : Type.arrayOf(type);
     }
 }

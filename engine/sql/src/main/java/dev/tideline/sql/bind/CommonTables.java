@@ -225,7 +225,12 @@ final class CommonTables {
                     .toList();
             if (needed.equals(columns) && haveSameFields(needed, columns)) {
                 boolean distinct = !union.all() || best.isPresent();
-                SetOperations.requireOwnKeys(columns, distinct);
+                boolean mayMergeLater = best.isEmpty() && !RecursionPaths.areAskedFor(item);
+                SetOperations.requireOwnKeys(
+                        columns.stream()
+                                .filter(column -> !mayMergeLater || !SpacedRecursions.holdsSpaces(column))
+                                .toList(),
+                        distinct);
                 if (best.isPresent()) {
                     // Its LIMITs are settled below, but are known only as they were written.
                     binding.naturalOrders().needBeneathLimits(sides.getLast());
@@ -246,7 +251,7 @@ final class CommonTables {
                 Result all = best.isPresent()
                         ? Result.of(binding, Repeatable.of(binding, recursion))
                         : Depths.inOrder(union, recursion, converted(start, columns));
-                return all;
+                return SpacedRecursions.merged(recursion, all);
             }
             columns = needed;
         }

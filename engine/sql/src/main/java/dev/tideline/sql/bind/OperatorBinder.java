@@ -41,7 +41,7 @@ final class OperatorBinder {
             case "+", "-", "||", "&", "|", "#", "~", "~*", "!~", "!~*" ->
                 binding.library().call(operator, List.of(left, right));
             case "~~", "!~~", "~~*", "!~~*" -> {
-                List<TypedExpression> texts = Stream.of(left, right)
+                List<TypedExpression> texts = Stream.of(Coercions.withPadding(left), right)
                         .map(term -> operator.endsWith("*") ? binding.library().call("lower", List.of(term)) : term)
                         .toList();
                 yield TypedExpression.of(Conditions.notIf(
@@ -63,7 +63,7 @@ final class OperatorBinder {
             throw SqlException.notSupported("COLLATE with any collation but \"C\"");
         }
         if (value instanceof TypedExpression.Typed(Expression typed)
-                && !typed.type().element().equals(Type.TEXT)) {
+                && !List.of(Type.Kind.TEXT, Type.Kind.BPCHAR).contains(typed.type().element().kind())) {
             throw new SqlException(SqlState.TYPE_MISMATCH, "collations are not supported by type " + typed.type());
         }
         return value;

@@ -1,5 +1,7 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.typing.Literals;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.algebra.AggregateFunction.Percentile;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -61,11 +63,36 @@ record PercentileCalls(Binding binding, String name, Expression value, boolean d
     }
 
     private Compound one(TypedExpression given) {
+        return new Compound(List.of(measure(given)), results -> fromMeasured(results.getFirst()));
+    }
+
+    private Measure measure(TypedExpression given) {
         double fraction = constant(given, Type.DOUBLE).value() instanceof Double number ? number : 0.5;
         if (!(fraction >= 0 && fraction <= 1)) {
             throw new SqlException(SqlState.OVERFLOW, "percentile value " + fraction + " is not between 0 and 1");
         }
-        return Compound.of(new Measure(new Percentile(fraction, isContinuous(name), descending), List.of(value)));
+        Percentile percentile = new Percentile(fraction, isContinuous(name), descending);
+        return Compound.of(new Measure(percentile, List.of(holdsSpaces() ? behindItsKey() : value))).parts().getFirst();
+    }
+
+    private boolean holdsSpaces() {
+        return PaddedTextType.holdsSpaces(value.type());
+    }
+
+    /** A percentile sorts what is held, so a BPCHAR goes into an array after its key. */
+    private Expression behindItsKey() {
+        TypedExpression term = TypedExpression.of(value);
+        Expression pair = ArrayTerms.of(List.of(TypedExpression.of(Coercions.sortable(term)), Coercions.withPadding(term)));
+        return Conditions.choose(Expressions.test(Function.IS_NULL, value), new Literal(null, pair.type()), pair);
+    }
+
+    private Expression fromMeasured(Expression result) {
+        return holdsSpaces()
+                ? Coercions.cast(
+                        ArrayTerms.subscript(TypedExpression.of(result), TypedExpression.of(Literals.bigint(2)))
+                                .value(),
+                        value.type())
+                : result;
     }
 
     /** The whole array is NULL if there are no values. */
@@ -83,11 +110,11 @@ record PercentileCalls(Binding binding, String name, Expression value, boolean d
         }
         return new Compound(
                 fractions.stream()
-                        .map(fraction -> one(fraction).parts().getFirst())
+                        .map(this::measure)
                         .toList(),
                 results -> {
                     Expression all = ArrayTerms.of(
-                            results.stream().map(TypedExpression::of).toList());
+                            results.stream().map(this::fromMeasured).map(TypedExpression::of).toList());
                     return Conditions.choose(
                             Expressions.test(Function.IS_NULL, results.getFirst()), new Literal(null, all.type()), all);
                 });

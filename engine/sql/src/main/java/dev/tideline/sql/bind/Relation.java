@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.plan.Expression;
@@ -144,7 +145,10 @@ record Relation(
         List<Expression> results = new ArrayList<>();
         for (Expression expression : tied.values) {
             if (expression instanceof Reference || added.containsKey(expression)) {
-                results.add(expression instanceof Reference ? expression : added.get(expression));
+                results.add(
+                        expression instanceof Reference
+                                ? expression
+                                : Coercions.cast(added.get(expression), expression.type()));
                 continue;
             }
             ArrayTerms.refuseLowerBound(TypedExpression.of(expression));

@@ -96,7 +96,7 @@ public final class ArrayTerms {
                 Coercions.vectorAsArray(array),
                 Type.arrayOf(
                         value instanceof TypedExpression.Typed(Expression left)
-                                ? left.type().element()
+                                ? TextTypes.compared(List.of(value)).orElse(left.type()).element()
                                 : Type.TEXT));
         if (!typed.type().isArray()) {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
@@ -121,9 +121,11 @@ public final class ArrayTerms {
     }
 
     public static Expression any(TypedExpression value, ComparisonOperator comparison, Expression array) {
-        Expression left = Coercions.typed(value, array.type().element());
+        Type element = array.type().element();
+        Optional<Type> ofTexts = TextTypes.compared(List.of(value, TypedExpression.of(new Literal(null, element))));
+        Expression left = Coercions.typed(value, ofTexts.orElse(element));
         // As in any comparison, a REAL meets another kind of number as a double.
-        Type type = Types.commonElement(left.type(), array.type().element())
+        Type type = ofTexts.or(() -> Types.commonElement(left.type(), element))
                 .map(common -> common.equals(Type.REAL) ? Type.DOUBLE : common)
                 .filter(common -> !(common.key() instanceof OrderedKey.None))
                 .orElseThrow(() -> Coercions.undefined("comparison", List.of(value, TypedExpression.of(array))));

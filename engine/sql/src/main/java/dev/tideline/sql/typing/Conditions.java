@@ -34,8 +34,37 @@ public final class Conditions {
                 Type.BOOLEAN);
     }
 
-    /** IN, with a list. */
+    /** IN, with a list. As in PostgreSQL, two or more constant texts first get one type, in which the value has a say. */
     public static Expression in(TypedExpression value, List<TypedExpression> list, UnaryOperator<Expression> folder) {
+        List<TypedExpression> terms = Stream.concat(Stream.of(value), list.stream()).toList();
+        if (TextTypes.compared(terms).isEmpty()) {
+            return equalsAny(value, list, folder);
+        }
+        List<TypedExpression> constants = list.stream().filter(Conditions::isConstant).toList();
+        List<Expression> tests = new ArrayList<>();
+        if (constants.size() > 1) {
+            List<TypedExpression> alike = Coercions.unify(
+                            Stream.concat(Stream.of(value), constants.stream()).toList(), "IN")
+                    .stream()
+                    .skip(1)
+                    .map(TypedExpression::of)
+                    .toList();
+            tests.add(equalsAny(value, alike, folder));
+        }
+        list.stream()
+                .filter(member -> constants.size() < 2 || !isConstant(member))
+                .forEach(member -> tests.add(compare(Function.EQUAL, value, member)));
+        return or(tests);
+    }
+
+    private static boolean isConstant(TypedExpression term) {
+        return !(term instanceof TypedExpression.Typed(Expression typed))
+                || Expressions.columnsUsed(typed).isEmpty();
+    }
+
+    /** Any texts in the list must be of one type. */
+    public static Expression equalsAny(
+            TypedExpression value, List<TypedExpression> list, UnaryOperator<Expression> folder) {
         List<TypedExpression> terms = new ArrayList<>(List.of(value));
         terms.addAll(list);
         if (terms.stream().anyMatch(term -> term.is(Type.Kind.REAL)) || hasColumnThatDecidesType(value, list)) {
@@ -72,10 +101,8 @@ public final class Conditions {
     /** PostgreSQL gives two or more constants one type, in which the value has a say, and compares with all else one by one. */
     private static Expression inOneByOne(
             TypedExpression value, List<TypedExpression> list, UnaryOperator<Expression> folder) {
-        Map<Boolean, List<TypedExpression>> members = list.stream()
-                .collect(
-                        Collectors.partitioningBy(member -> !(member instanceof TypedExpression.Typed(Expression typed))
-                                || Expressions.columnsUsed(typed).isEmpty()));
+        Map<Boolean, List<TypedExpression>> members =
+                list.stream().collect(Collectors.partitioningBy(Conditions::isConstant));
         List<TypedExpression> constants = members.get(true);
         if (constants.size() > 1) {
             constants = comparable(
@@ -92,7 +119,7 @@ public final class Conditions {
     }
 
     private static List<Expression> comparable(List<TypedExpression> terms, boolean isEquality) {
-        List<Expression> values = Coercions.tryToUnify(withoutPadding(terms), Coercions::castToCompare)
+        List<Expression> values = Coercions.tryToUnify(textsAsCompared(terms), Coercions::castToCompare)
                 .orElseThrow(() -> Coercions.undefined("comparison", terms));
         values.replaceAll(value -> isEquality && value.type().kind() == Type.Kind.ENUM
                 ? Coercions.cast(value, Type.TEXT)
@@ -100,16 +127,10 @@ public final class Conditions {
         return values;
     }
 
-    /** Beside a CHAR(n), a text's last spaces do not count, as a VARCHAR's do not in PostgreSQL. So a value that was read finds its row. */
-    private static List<TypedExpression> withoutPadding(List<TypedExpression> terms) {
-        return terms.stream()
-                .filter(term -> term.is(Type.Kind.BPCHAR))
-                .max(Comparator.comparingInt(term -> term.value().type().precision()))
-                .map(padded -> terms.stream()
-                        .map(term -> term.is(Type.Kind.TEXT) || term.is(Type.Kind.BPCHAR)
-                                ? term.map(text ->
-                                        Coercions.cast(text, padded.value().type()))
-                                : term)
+    static List<TypedExpression> textsAsCompared(List<TypedExpression> terms) {
+        return TextTypes.compared(terms)
+                .map(type -> terms.stream()
+                        .map(term -> TypedExpression.of(Coercions.cast(Coercions.typed(term, type), type)))
                         .toList())
                 .orElse(terms);
     }

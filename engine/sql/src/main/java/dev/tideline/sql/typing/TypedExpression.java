@@ -22,8 +22,9 @@ public sealed interface TypedExpression {
             this(text, _ -> {}, false);
         }
 
-        /** A decimal keeps all its digits, whatever the scale asked for. */
-        public Literal as(Type type) {
+        /** A decimal keeps all its digits, whatever the scale asked for, and a CHAR its spaces. */
+        public Literal as(Type wanted) {
+            Type type = text == null && !isParameter ? wanted : TextTypes.withoutLength(wanted);
             onTyped.accept(type);
             if (text != null && type.isDecimal()) {
                 return Literals.decimal(text);

@@ -104,8 +104,45 @@ class ConstantsTest {
     }
 
     @Test
-    void aMixOfLengthsHasNoKey() {
-        assertFails("0A000", () -> CLUSTER.execute(0, "CREATE TABLE keyed_mix (code bpchar PRIMARY KEY)"));
+    void aKeyOnABpcharNeverHoldsTwoEqualValues() throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE keyed_mix (code bpchar PRIMARY KEY, other bpchar)",
+                "INSERT INTO keyed_mix VALUES ('a', 'x '), ('b', 'y')");
+        assertFails("23505", () -> CLUSTER.execute(0, "INSERT INTO keyed_mix VALUES ('a')"));
+        assertFails("0A000", () -> CLUSTER.execute(0, "INSERT INTO keyed_mix VALUES ('a ')"));
+        assertFails("0A000", () -> CLUSTER.execute(0, "UPDATE keyed_mix SET code = 'a ' WHERE code = 'b'"));
+        assertFails("0A000", () -> CLUSTER.execute(0, "ALTER TABLE keyed_mix ADD UNIQUE (other)"));
+        assertThat(CLUSTER.query(0, "SELECT other FROM keyed_mix WHERE code = 'a  '")).containsExactly("x ");
+    }
+
+    @Test
+    @KnownIssue(name = "bpchar-key-refuses-last-spaces", failsWith = "a BPCHAR with a key")
+    void aKeyOnABpcharTakesLastSpaces() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE spaced_keys (code bpchar UNIQUE)", "INSERT INTO spaced_keys VALUES ('a ')");
+        assertThat(CLUSTER.query(0, "TABLE spaced_keys")).containsExactly("a ");
+    }
+
+    @Test
+    void aVarcharIsNoTextAfterADumpEither() throws Exception {
+        CLUSTER.execute(
+                0,
+                "CREATE SCHEMA varying; CREATE TABLE varying.codes (c char(3), v varchar, vs varchar[], t text)",
+                "INSERT INTO varying.codes VALUES ('a', 'a ', '{\"a \"}', 'a ')",
+                "CREATE FUNCTION varying.is_a(v varchar) RETURNS boolean LANGUAGE sql RETURN v = 'a'::char(2)");
+        String question = "SELECT c = v, c = ANY (vs), c = t, varying.is_a(t) FROM varying.codes";
+        assertThat(CLUSTER.query(1, question)).containsExactly("t|t|f|t");
+        Finished dump = Finished.run("", "pg_dump", CLUSTER.url(0), "-n", "varying");
+        CLUSTER.execute(0, "DROP SCHEMA varying CASCADE");
+        Finished.run(dump.output(), "psql", "-Xq", CLUSTER.url(0));
+        assertThat(CLUSTER.query(2, question)).containsExactly("t|t|f|t");
+    }
+
+    @Test
+    void aRecursionMayNotSeeTheSpacesThatItsUnionIgnores() {
+        assertFails("0A000", () -> CLUSTER.query(0, """
+                WITH RECURSIVE r (x) AS (SELECT 'a'::bpchar UNION SELECT CASE WHEN x LIKE 'a' THEN 'a ' ELSE 'b' END::bpchar FROM r)
+                TABLE r"""));
     }
 
     @Test
@@ -239,7 +276,6 @@ class ConstantsTest {
     }
 
     @Test
-    @KnownIssue(name = "bpchar-parameter-loses-its-spaces", failsWith = "the stored spaces")
     void aParameterThatIsDeclaredABpcharKeepsItsSpaces() throws SQLException {
         CLUSTER.execute(0, "CREATE TABLE declared (b bpchar)");
         try (Connection connection = CLUSTER.connect(0);
@@ -251,7 +287,6 @@ class ConstantsTest {
     }
 
     @Test
-    @KnownIssue(name = "mixed-lengths-lose-their-padding", failsWith = "beside a text")
     void nullifTellsATextFromAVarchar() throws SQLException {
         assertThat(CLUSTER.query(0, "SELECT nullif('a'::char(4), 'b'::text)"))
                 .as("beside a text")

@@ -2,6 +2,8 @@ package dev.tideline.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,11 @@ class RandomValuesTest {
         }
         twins.execute(RandomValues.TABLE);
         twins.execute(new RandomValues(FIRST_SEED).rows());
+        twins.execute(RandomTexts.TABLE);
+        RandomTexts texts = new RandomTexts(FIRST_SEED, false);
+        for (int id = 0; id < 24; id++) {
+            twins.execute(texts.row(id));
+        }
     }
 
     @Test
@@ -65,6 +72,31 @@ class RandomValuesTest {
         }
         assertThat(differences).isEmpty();
         assertThat(answered).isGreaterThan(COUNT / 5);
+    }
+
+    /** PostgreSQL refuses some mixes of arrays that have an answer here. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(900)
+    void lastSpacesCountAsInPostgres(boolean hasParameters) throws SQLException {
+        List<String> differences = new ArrayList<>();
+        int answered = 0;
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + COUNT / 2; seed++) {
+            RandomTexts texts = new RandomTexts(seed * 7919, hasParameters);
+            String query = texts.query();
+            String prepare = "PREPARE q" + texts.parameterTypes() + " AS " + query;
+            String execute = "EXECUTE q" + texts.arguments();
+            if (Answer.of(twins.postgres(), prepare).error() == null) {
+                answered++;
+                Answer prepared = Answer.of(twins.tideline(), prepare);
+                Answer.of(twins.postgres(), execute)
+                        .difference(prepared.error() == null ? Answer.of(twins.tideline(), execute) : prepared, false)
+                        .ifPresent(how -> differences.add(prepare + "; " + execute + "\n    " + how));
+            }
+            twins.execute("DEALLOCATE ALL");
+        }
+        assertThat(differences).isEmpty();
+        assertThat(answered).isGreaterThan(COUNT / 3);
     }
 
     /** Where a query has two faults, either may be found first. PostgreSQL also spares an operand beside a constant NULL, so a few may fail only here. */
