@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.tree.ExpressionNode.SubqueryTest;
 import dev.tideline.sql.tree.ExpressionNode.Between;
 import dev.tideline.sql.tree.ExpressionNode.Over;
 import dev.tideline.sql.tree.ExpressionNode.Placeholder;
@@ -45,6 +46,8 @@ final class ParameterUses {
                 visit(ordered.offset());
                 visit(ordered.limit());
             }
+            // A subquery comes before the value that is sought in it.
+            case SubqueryTest test -> test.children().reversed().forEach(this::visit);
             case Over over -> {
                 visit(over.call());
                 windows.add(over.window());

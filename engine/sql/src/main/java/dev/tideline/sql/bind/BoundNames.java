@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.tree.Span;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.ColumnName;
 import dev.tideline.sql.tree.ExpressionNode.Star;
@@ -117,6 +118,13 @@ final class BoundNames {
 
     Optional<NamedJoin> joinAt(Aliased join) {
         return Optional.ofNullable(joins.get(Place.of(join)));
+    }
+
+    boolean isInAnother(Aliased join) {
+        Span own = join.item().span();
+        return joins.keySet().stream()
+                .map(place -> ((Aliased) place.node()).item().span())
+                .anyMatch(other -> other.start() <= own.start() && other.end() > own.end());
     }
 
     void noteUse(Use use) {

@@ -66,11 +66,25 @@ record PortableRow(TableMention table, BoundNames bound, Respelling text) {
                     : Optional.empty();
         }
         return use.field()
-                .filter(field -> bound.originOf(field).filter(this::isTable).isPresent())
+                .filter(this::has)
                 .map(field -> source.columnsThen().indexOf(field.name()))
                 .filter(place ->
                         isRenamed || !source.spelled(place).equals(QuotingFunctions.name(table.columnName(place))))
                 .map(place -> column(place, use));
+    }
+
+    boolean has(Field field) {
+        return bound.originOf(field).filter(this::isTable).isPresent();
+    }
+
+    /** One of its columns, by a name that no alias hides. */
+    Optional<String> withSchema(Use use) {
+        return use.field()
+                .filter(this::has)
+                .map(field -> source().columnsThen().indexOf(field.name()))
+                .filter(place -> place >= 0)
+                .map(source()::spelled)
+                .map(name -> name.equals("NULL") ? name : source().qualified() + "." + name);
     }
 
     /** A column that has come to have another table's name would be taken for it. */

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import java.util.Objects;
 import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.sql.bind.BoundNames.NamedJoin;
 import dev.tideline.sql.bind.BoundNames.Use;
@@ -40,6 +41,7 @@ final class PortableTables {
     private final BoundNames bound;
     private final List<Use> uses;
     private final Respelling text;
+    private final Optional<PortableRow> policyRow;
 
     /** The names that a later column or a new alias must not have. */
     private final Set<String> taken;
@@ -55,13 +57,14 @@ final class PortableTables {
 
     /** @param uses empty if the text could not be bound */
     PortableTables(
-            String query, List<TableMention> mentions, BoundNames bound, Optional<List<Use>> uses, Respelling text) {
+            String query, List<TableMention> mentions, BoundNames bound, Optional<List<Use>> uses, Respelling text, Optional<PortableRow> policyRow) {
         this.query = query;
         this.tokens = Lexer.tokens(query);
         this.mentions = mentions;
         this.bound = bound;
         this.uses = uses.orElse(List.of());
         this.text = text;
+        this.policyRow = policyRow;
         this.taken =
                 tokens.stream().filter(Token::isName).map(Token::text).collect(Collectors.toCollection(HashSet::new));
         mentions.stream()
@@ -73,13 +76,9 @@ final class PortableTables {
                 .forEach(mention -> inSubqueries.add(mention.start()));
     }
 
-    /**
-     * False if a whole row could not be spelled. The text then names a column that does not exist, and cannot be run.
-     *
-     * @param reserved further names that no new alias may have
-     */
-    boolean respell(Set<String> reserved) {
-        taken.addAll(reserved);
+    /** False if a whole row could not be spelled. The text then names a column that does not exist, and cannot be run. */
+    boolean respell() {
+        policyRow.ifPresent(row -> taken.add(row.table().source().name().name()));
         if (!uses.isEmpty()
                 && mentions.stream().anyMatch(mention -> mention.source().isAltered())) {
             chooseAliases();
@@ -132,17 +131,21 @@ final class PortableTables {
                         .filter(own -> own.span().equals(join.span()))
                         .isPresent();
         List<TableMention> inside = mentions.stream().filter(isInside).toList();
-        if (inside.isEmpty()) {
+        if (inside.isEmpty() || !showsItsShape(join, inside.getFirst().select())) {
             return;
         }
         Optional<NamedJoin> found = bound.joinAt(join);
         Optional<String> outputs = found.map(NamedJoin::names)
                 .flatMap(names -> writtenOut(names.columns(), field -> tableWith(field, names), isInside));
         // LATERAL shows the neighbours to all of the join, and not only to its own lateral items.
-        boolean mayBeLateral = found.filter(named -> usesIn(join).anyMatch(named::neighbourWouldTake))
-                .isEmpty();
+        List<Use> captured = usesIn(join)
+                .filter(use -> found.filter(named -> named.neighbourWouldTake(use)).isPresent())
+                .toList();
         boolean mustBeLateral = found.filter(named -> usesIn(join).anyMatch(named::readsNeighbour))
                 .isPresent();
+        boolean mayBeLateral = captured.isEmpty()
+                || (mustBeLateral
+                        && captured.stream().allMatch(use -> qualify(use, found.orElseThrow().lateral())));
         if (outputs.isEmpty() || (mustBeLateral && !mayBeLateral)) {
             inside.forEach(mention -> inSubqueries.add(mention.start()));
             return;
@@ -162,6 +165,49 @@ final class PortableTables {
                 tokens.get(close).end(),
                 (mayBeLateral && hasLateralItem(join.item()) ? "LATERAL " : "") + "(SELECT " + outputs.get() + " FROM ",
                 ")");
+    }
+
+    /** Whether anything goes by the number or the places of its columns. Names alone are safe behind its tables' aliases. */
+    private boolean showsItsShape(Aliased join, Select select) {
+        return !join.columns().isEmpty()
+                || bound.isInAnother(join)
+                || uses.stream()
+                        .filter(use -> use.isOutput() || use.isWholeRow())
+                        .anyMatch(use -> use.table().isEmpty()
+                                ? hasOutput(select, use.node())
+                                : use.table().getLast().equals(join.alias()));
+    }
+
+    /** Spells a column of an enclosing query so that no neighbour can take it. False if its table has no name that is free for that. */
+    private boolean qualify(Use use, Scope lateral) {
+        Optional<String> ofPolicy = policyRow
+                .filter(row -> mentions.stream()
+                        .noneMatch(other -> other.alias().isEmpty()
+                                && other.source().name().equals(row.table().source().name())))
+                .flatMap(row -> row.withSchema(use));
+        Optional<String> spelled = ofPolicy.or(() -> use.field()
+                .filter(field -> policyRow.filter(row -> row.has(field)).isEmpty())
+                .flatMap(field -> use.scopes()
+                        .flatMap(scope -> tableWith(field, scope.names()).stream())
+                        .findFirst()
+                        .filter(table -> Stream.of(use.scope(), lateral).allMatch(scope -> isNearest(table, scope)))
+                        .filter(table -> table.getValue().stream()
+                                        .filter(other -> other.name().equals(field.name()))
+                                        .count()
+                                == 1)
+                        .filter(_ -> !field.isHidden())
+                        .map(table -> QuotingFunctions.name(aliasOf(table)) + "." + QuotingFunctions.name(field.name()))));
+        spelled.ifPresent(name -> text.replace(use.node().span(), name));
+        return spelled.isPresent();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Two tables may have equal columns.
+    private static boolean isNearest(Map.Entry<String, List<Field>> table, Scope from) {
+        return Stream.iterate(from, Objects::nonNull, Scope::outer)
+                .flatMap(scope -> Stream.ofNullable(scope.names().tables().get(table.getKey())))
+                .findFirst()
+                .filter(fields -> fields == table.getValue())
+                .isPresent();
     }
 
     private Stream<Use> usesIn(Aliased join) {

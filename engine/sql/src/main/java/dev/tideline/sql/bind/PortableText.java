@@ -81,7 +81,7 @@ public final class PortableText {
     /** Takes what has become of each relation, by its name in the text. Call this or {@link #condition}, once. */
     public String query(Function<String, Optional<SourceToday>> sources) {
         return DeepStack.call(() -> {
-            new PortableTables(query, TableMention.in(tree, sources), names, uses(), text).respell(Set.of());
+            new PortableTables(query, TableMention.in(tree, sources), names, uses(), text, Optional.empty()).respell();
             return text.from(0);
         });
     }
@@ -93,14 +93,14 @@ public final class PortableText {
             Map<Boolean, List<TableMention>> byIsOwn = TableMention.in(tree, sources).stream()
                     .collect(Collectors.partitioningBy(mention -> mention.start() == tableStart));
             TableMention own = Objects.requireNonNull(byIsOwn.get(true)).getFirst();
+            PortableRow row = new PortableRow(own, names, text);
             if (own.source().isAltered()) {
                 if (uses().isEmpty()) {
                     return Optional.empty();
                 }
-                new PortableRow(own, names, text).respell(tree, binding.orElseThrow());
+                row.respell(tree, binding.orElseThrow());
             }
-            boolean isExact = new PortableTables(query, Objects.requireNonNull(byIsOwn.get(false)), names, uses(), text)
-                    .respell(Set.of(own.source().name().name()));
+            boolean isExact = new PortableTables(query, Objects.requireNonNull(byIsOwn.get(false)), names, uses(), text, Optional.of(row)).respell();
             return Optional.of(text.from(own.name().span().end() + " WHERE ".length()))
                     .filter(_ -> isExact);
         });

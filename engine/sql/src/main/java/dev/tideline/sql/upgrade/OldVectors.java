@@ -1,5 +1,8 @@
 package dev.tideline.sql.upgrade;
 
+import dev.tideline.sql.tree.ExpressionNode.InList;
+import dev.tideline.sql.tree.ExpressionNode.Comparison;
+import dev.tideline.sql.tree.ExpressionNode.Between;
 import dev.tideline.columns.Type;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.Case;
@@ -30,13 +33,22 @@ final class OldVectors {
             return trial;
         }
         TextEdits text = new TextEdits(trial.query(), false);
-        Stream<List<Span>> compared = text.find(ExpressionNode.Comparison.class).stream()
-                .map(comparison -> candidates(Stream.of(comparison.left(), comparison.right())));
         return sliced(
                 trial,
                 text,
                 List.of(),
-                Stream.concat(resultsOfCases(text), compared).toList());
+                Stream.concat(resultsOfCases(text), compared(text)).toList());
+    }
+
+    private static Stream<List<Span>> compared(TextEdits text) {
+        Stream<Stream<ExpressionNode>> ofCases = text.find(Case.class).stream()
+                .filter(choice -> choice.operand() != null)
+                .map(choice -> Stream.concat(
+                        Stream.of(choice.operand()), choice.branches().stream().flatMap(branch -> branch.tests().stream())));
+        Stream<Stream<ExpressionNode>> ofTests = Stream.of(Comparison.class, InList.class, Between.class)
+                .flatMap(form -> text.find(form).stream())
+                .map(test -> test.children().stream().map(ExpressionNode.class::cast));
+        return Stream.concat(ofCases, ofTests).map(OldVectors::candidates);
     }
 
     /** Slices the vectors among the given parts, and those in each group that holds an array. */

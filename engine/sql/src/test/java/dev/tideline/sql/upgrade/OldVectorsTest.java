@@ -22,6 +22,11 @@ class OldVectorsTest {
     @ValueSource(
             strings = {
                 "coalesce(#, #) = #",
+                "coalesce(#, #) IN (#, #)",
+                "# NOT IN (#, coalesce(#, #)) OR v IN (v, v)",
+                "coalesce(#, #) BETWEEN # AND #",
+                "CASE # WHEN coalesce(#, #) THEN 1 WHEN # THEN 2 END",
+                "CASE coalesce(#, #) WHEN # THEN 1 END",
                 "# < coalesce(#, #) OR v = v OR coalesce(#, #) <> #",
                 "CASE WHEN true THEN coalesce(#, #) ELSE # END",
                 "CASE WHEN v = v THEN # ELSE CASE WHEN true THEN coalesce(#, #) ELSE # END END = #"
@@ -31,14 +36,6 @@ class OldVectorsTest {
                 .isInstanceOfSatisfying(
                         ViewUpgrade.Kept.class,
                         kept -> assertThat(kept.query()).isEqualTo(VIEW.formatted(form.replace("#", " (v)[:]"))));
-    }
-
-    @Test
-    void soIsOneInAList() {
-        if (upgraded("coalesce(v, v) IN (v, v)") instanceof ViewUpgrade.Lost lost) {
-            assertThat(lost.reason()).contains("counts from zero");
-            Assumptions.abort("Known issue upgrade-still-loses-some-views-of-vectors: " + lost.reason());
-        }
     }
 
     private static ViewUpgrade.Outcome upgraded(String value) {

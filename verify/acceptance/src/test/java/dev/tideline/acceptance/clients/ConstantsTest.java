@@ -258,7 +258,6 @@ class ConstantsTest {
     }
 
     @Test
-    @KnownIssue(name = "dump-gives-up-a-join-with-outer-and-lateral-names", failsWith = "the dumped view")
     void aDumpSpellsAJoinThatReadsANeighbourAndAnOuterName() throws Exception {
         CLUSTER.execute(
                 0,
@@ -271,6 +270,22 @@ class ConstantsTest {
                 FROM j.o""",
                 "ALTER TABLE j.a ADD later int");
         assertThat(Finished.run("", "pg_dump", CLUSTER.url(0), "-n", "j").output())
+                .as("the dumped view")
+                .doesNotContain("a dump cannot spell");
+    }
+
+    @Test
+    @KnownIssue(name = "dump-gives-up-a-join-with-outer-and-lateral-names", failsWith = "the dumped view")
+    void soItDoesIfTheNeighbourHasTheOuterTablesName() throws Exception {
+        CLUSTER.execute(
+                0,
+                "CREATE SCHEMA k; CREATE TABLE k.a (id int); CREATE TABLE k.g (y int); CREATE TABLE k.o (z int)",
+                """
+                CREATE VIEW k.v AS SELECT (
+                    SELECT sum(p) FROM k.g o, (k.a e JOIN generate_series(1, y) s ON id = o.z AND to_jsonb(e) ? 'id') j (p)) AS n
+                FROM k.o""",
+                "ALTER TABLE k.a ADD later int");
+        assertThat(Finished.run("", "pg_dump", CLUSTER.url(0), "-n", "k").output())
                 .as("the dumped view")
                 .doesNotContain("a dump cannot spell");
     }

@@ -57,6 +57,13 @@ final class RandomDefinitions {
             "SELECT * FROM (({A} e JOIN {B} f USING ({a.region})) CROSS JOIN LATERAL (SELECT to_jsonb(e) AS whole) w) j (p, q, r, s, t, u, v)",
             "SELECT * FROM {C} g, (({A} e CROSS JOIN LATERAL (SELECT to_jsonb(e), g.{c.id}) w (p, q)) i JOIN {B} f ON to_jsonb(f) <> p) j (i1, i2, i3, i4, i5, i6, i7, i8, i9)");
 
+    /** Parts of a join that reads a whole row, and may read its neighbour {@code g} and the row of the query around it. */
+    private static final List<String> JOIN_OUTPUTS =
+            List.of("sum(j.s)", "count(*)", "sum(length(to_jsonb(j)::text))", "sum(j.s + g.{c.id})");
+
+    private static final List<String> JOIN_BOUNDS = List.of("2", "g.{c.id}", "{c.id}");
+    private static final List<String> OUTER_NAMES = List.of("2", "{a.id}", "{a.kg} / 10", "(SELECT {a.id})", "{a}.{a.id}");
+
     private static final List<String> CONDITIONS = List.of(
             "{a.kg} < 30",
             "{a}.{a.id} <> 2 AND {A}.{a.kg} > 0",
@@ -139,6 +146,20 @@ final class RandomDefinitions {
                         && defineView("VIEW", name + "_calls", "SELECT {S}." + name + "(1, 2)", false);
             default -> defineView("VIEW", name, query(), true);
         };
+    }
+
+    /** A view, and a policy, over a join whose table then gains a column. */
+    void defineOverJoin() {
+        String name = "d" + count++;
+        tryForm("CREATE VIEW {S}.%s AS SELECT %s AS n FROM {A}; GRANT SELECT ON {S}.%1$s TO ada, bob"
+                .formatted(name, joinBesideNeighbour()));
+        tryForm("CREATE POLICY %s ON {A} AS RESTRICTIVE TO bob USING (%s > 0)".formatted(name, joinBesideNeighbour()));
+        tryForm("ALTER TABLE {B} ADD " + name + " int");
+    }
+
+    private String joinBesideNeighbour() {
+        return "(SELECT %s FROM {C} g, ({B} e JOIN generate_series(1, %s) s ON s <= %s AND to_jsonb(e) <> '{}') j%s)"
+                .formatted(pick(JOIN_OUTPUTS), pick(JOIN_BOUNDS), pick(OUTER_NAMES), pick(List.of("", "", " (p, q, r, s)")));
     }
 
     /** One that must leave each user the rows that it had. */

@@ -122,6 +122,8 @@ class RestoredDefinitionsTest {
                 }
             }
         }
+        script.defineOverJoin();
+        script.alter();
         return defined;
     }
 
