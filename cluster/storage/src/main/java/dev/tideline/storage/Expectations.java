@@ -63,6 +63,12 @@ final class Expectations {
         }
     }
 
+    /** What forgets those that are added from now on, unless they have become steps. */
+    Runnable mark() {
+        Set<Premise> before = Set.copyOf(waiting);
+        return () -> waiting.retainAll(before);
+    }
+
     boolean isOneStatement() {
         return isOneStatement;
     }
@@ -91,7 +97,10 @@ final class Expectations {
         return switch (step) {
             case TransactionStep.Append append -> Stream.of(append.table());
             case TransactionStep.Delete delete -> Stream.of(delete.table());
-            case TransactionStep.Define _, TransactionStep.Expect _, TransactionStep.Advance _ -> Stream.empty();
+            case TransactionStep.Define _,
+                    TransactionStep.Expect _,
+                    TransactionStep.Advance _,
+                    TransactionStep.CountAudited _ -> Stream.empty();
         };
     }
 
