@@ -18,8 +18,13 @@ Comparing fifty statements with PostgreSQL 15 found these twins:
 | arrays of two lengths, joined or in a `coalesce`; `array_append` of a constant | padded to the longer | each keeps its own |
 | a function's `char[]` argument | lost its padding | keeps it |
 
-**Undone.** PostgreSQL's `nullif` of a `CHAR(n)` is padded beside a `VARCHAR` and not beside a `TEXT`, which no expression here can tell apart. Making it a `TEXT` broke the first, which had been right, and is what JDBC sends. So it pads beside both again. `ConstantsTest.nullifTellsATextFromAVarchar` is the expected failure.
+**Undone, and then mended.** PostgreSQL's `nullif` of a `CHAR(n)` is padded beside a `VARCHAR` and not beside a `TEXT`. Making it a `TEXT` broke the first, which is what JDBC sends. [The two are now told apart](../../decisions/sql/three-rules-for-last-spaces.md).
+
+**What the fix broke.** A `BPCHAR` was refused in three places where it had worked.
+- A percentile now sorts an array of the key and the value.
+- A recursion's `UNION` keeps each spelling, and they are merged afterwards. So it waits for its end, and no `LIMIT` ends it. A step that could tell two spellings apart is still refused.
+- A key is allowed, [for values without last spaces](bpchar-key-refuses-last-spaces.md).
 
 **Test.** The second half of `padded-text.sql`, and `ConstantsTest.aPaddedTextKeepsItsPaddingBesideAText`.
 
-**Cost.** A mix is padded and trimmed row by row, and a `BPCHAR` column skips no segments. It is refused in a key, a percentile and a recursion's `UNION`. No release had the type, but a log of revision 14 may have such a key, so the catalog still takes one, and writes trim its column.
+**Cost.** A mix is padded and trimmed row by row, and a `BPCHAR` column skips no segments.

@@ -1,6 +1,6 @@
 # An upgrade loses some views of vectors
 
-Status: open
+Status: fixed
 
 2027-01-09. Found by an independent model review of [the fix that caused it](upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md).
 
@@ -8,10 +8,10 @@ Status: open
 
 **Cause.** `OldVectors` made an array of the `coalesce`, but left the vector beside it.
 
-**Fix.** If a text is still refused after something in it was sliced, its types are found again, and each vector beside an array in a comparison or in the results of a `CASE` is sliced too. That repeats while it changes something.
+**Fix.** If a text is still refused after something in it was sliced, its types are found again, and each vector beside an array in a comparison, an `IN`, a `BETWEEN` or a `CASE` is sliced too. That repeats while it changes something.
 
-**Still open.** `IN`, `BETWEEN` and `CASE x WHEN` are refused as before. No fix was tried, for lack of time. Going back to the unsliced text was rejected, since a `coalesce` elsewhere in it would silently give `5 6` for `{5,6}`.
+**Rejected.** Going back to the unsliced text, since a `coalesce` elsewhere in it would silently give `5 6` for `{5,6}`.
 
-**Test.** `OldVectorsTest`, whose case of `IN` is expected to fail.
+**Test.** `OldVectorsTest`.
 
 **Cost.** Translating such a text binds it a few more times, once.

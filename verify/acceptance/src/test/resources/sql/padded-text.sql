@@ -88,6 +88,7 @@ INSERT INTO mixed_pads SELECT 9, d FROM pads WHERE id = 2
 CREATE INDEX ON mixed_pads (m)
 SELECT * FROM mixed_pads
 SELECT id FROM mixed_pads WHERE m = 'a'
+SELECT id FROM mixed_pads WHERE m = 'a'::char(2)
 SELECT id FROM mixed_pads WHERE m <= 'a' OR m IN ('b', 'bb')
 SELECT count(DISTINCT m) FROM mixed_pads
 INSERT INTO pads (id, c, t) SELECT id + 10, m, m FROM mixed_pads WHERE id IN (1, 9)

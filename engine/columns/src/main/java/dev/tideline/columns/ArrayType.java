@@ -48,7 +48,9 @@ final class ArrayType extends Type {
             int dimensions = in.getInt();
             int flags = in.getInt();
             // Texts come under several OIDs.
-            if ((in.getInt() != element.postgres().oid() && describedElement().kind() != Kind.TEXT && element.kind() != Kind.BPCHAR)
+            if ((in.getInt() != element.postgres().oid()
+                            && describedElement().kind() != Kind.TEXT
+                            && element.kind() != Kind.BPCHAR)
                     || flags >>> 1 != 0
                     || dimensions < 0) {
                 throw badBinary();

@@ -1,9 +1,9 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.tree.ExpressionNode.SubqueryTest;
 import dev.tideline.sql.tree.ExpressionNode.Between;
 import dev.tideline.sql.tree.ExpressionNode.Over;
 import dev.tideline.sql.tree.ExpressionNode.Placeholder;
+import dev.tideline.sql.tree.ExpressionNode.SubqueryTest;
 import dev.tideline.sql.tree.QueryNode.Ordered;
 import dev.tideline.sql.tree.QueryNode.Select;
 import dev.tideline.sql.tree.SortItem;

@@ -1,6 +1,5 @@
 package dev.tideline.sql;
 
-import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;

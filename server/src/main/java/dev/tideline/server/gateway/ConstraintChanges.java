@@ -1,8 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.sql.typing.TypedExpression;
-import dev.tideline.sql.typing.Coercions;
-import dev.tideline.columns.table.TextLimits;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Constraint;
 import dev.tideline.catalog.state.Directory;
@@ -18,6 +15,7 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.table.TextLimits;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -32,7 +30,9 @@ import dev.tideline.sql.Planner;
 import dev.tideline.sql.TableConstraint;
 import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.TypedExpression;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

@@ -334,7 +334,8 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         List<Parameter> parameters = new ArrayList<>();
         for (int i = 0; i < binary.length; i++) {
             Cancellation.check();
-            parameters.add(ParameterDecoder.decode(prepared.typeOf(i, binary[i], session), binary[i], bind.value(), zone));
+            parameters.add(
+                    ParameterDecoder.decode(prepared.typeOf(i, binary[i], session), binary[i], bind.value(), zone));
         }
         return parameters;
     }

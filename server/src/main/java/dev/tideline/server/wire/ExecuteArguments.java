@@ -1,9 +1,9 @@
 package dev.tideline.server.wire;
 
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
@@ -50,7 +50,9 @@ final class ExecuteArguments {
                     // Only a decimal has more in its type than was asked for.
                     Type asked = types.get(column).type;
                     parameters.add(new Planner.Parameter(
-                            asked.element().isDecimal() ? row.columns().get(column).type() : asked,
+                            asked.element().isDecimal()
+                                    ? row.columns().get(column).type()
+                                    : asked,
                             batch.column(column).get(0)));
                 }
             });

@@ -5,7 +5,6 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
-import dev.tideline.columns.text.ValueText;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Session;
 import dev.tideline.server.session.Signature;
@@ -133,9 +132,7 @@ final class Prepared {
         if (!binary || declared(parameter) != WireType.UNKNOWN) {
             return declared(parameter);
         }
-        return parameter < parameterTypes(session).size()
-                ? inferredTypes.get(parameter)
-                : WireType.UNKNOWN;
+        return parameter < parameterTypes(session).size() ? inferredTypes.get(parameter) : WireType.UNKNOWN;
     }
 
     /** Whether {@link #typeOf} would have to describe it first. */

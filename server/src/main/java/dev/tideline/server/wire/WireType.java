@@ -1,11 +1,10 @@
 package dev.tideline.server.wire;
 
-import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.EnumLabels;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** A type as clients name it, by its OID. There is one instance for each OID. */

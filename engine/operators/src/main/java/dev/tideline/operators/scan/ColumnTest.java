@@ -127,6 +127,7 @@ record ColumnTest(int column, ValueSet whenTrue, ValueSet whenFalse) {
         }
         return from.kind() == to.kind()
                 && from.layout() == to.layout()
+                && from.isItsOwnKey() == to.isItsOwnKey()
                 && from.scale() == to.scale()
                 && from.precision() <= to.precision();
     }

@@ -257,7 +257,9 @@ public final class Ranges {
         if (from.equals(Type.REAL) && to.equals(Type.DOUBLE)) {
             return value;
         }
-        if (to.kind() == Type.Kind.TEXT || (Casts.isExact(from) && to.kind() == Type.Kind.DOUBLE)) {
+        if (to.kind() == Type.Kind.TEXT
+                || to.kind() == Type.Kind.BPCHAR
+                || (Casts.isExact(from) && to.kind() == Type.Kind.DOUBLE)) {
             boolean mayNotFit = from.isNumeric() && to.kind() == Type.Kind.DOUBLE;
             return new Range(null, null, true, value.nullable(), value.mayFail() || mayNotFit);
         }

@@ -104,7 +104,8 @@ final class ArrayBinder {
                     : ArrayTerms.elements(literal);
         } else if (known instanceof Call listed && listed.function() == Function.ARRAY_OF) {
             elements = listed.arguments().stream()
-                    .map(element -> TypedExpression.of(Coercions.cast(element, array.type().element())))
+                    .map(element -> TypedExpression.of(
+                            Coercions.cast(element, array.type().element())))
                     .toList();
         } else {
             return Conditions.notIf(

@@ -1,12 +1,12 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.tree.Span;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.ColumnName;
 import dev.tideline.sql.tree.ExpressionNode.Star;
 import dev.tideline.sql.tree.FromNode.Aliased;
 import dev.tideline.sql.tree.FromNode.TableName;
 import dev.tideline.sql.tree.SelectItem;
+import dev.tideline.sql.tree.Span;
 import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;

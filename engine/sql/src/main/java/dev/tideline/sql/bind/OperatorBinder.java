@@ -63,7 +63,8 @@ final class OperatorBinder {
             throw SqlException.notSupported("COLLATE with any collation but \"C\"");
         }
         if (value instanceof TypedExpression.Typed(Expression typed)
-                && !List.of(Type.Kind.TEXT, Type.Kind.BPCHAR).contains(typed.type().element().kind())) {
+                && !List.of(Type.Kind.TEXT, Type.Kind.BPCHAR)
+                        .contains(typed.type().element().kind())) {
             throw new SqlException(SqlState.TYPE_MISMATCH, "collations are not supported by type " + typed.type());
         }
         return value;

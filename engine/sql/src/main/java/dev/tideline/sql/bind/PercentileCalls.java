@@ -1,9 +1,8 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.typing.Literals;
-import dev.tideline.columns.PaddedTextType;
 import dev.tideline.algebra.AggregateFunction.Percentile;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -17,6 +16,7 @@ import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Intervals;
+import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +72,9 @@ record PercentileCalls(Binding binding, String name, Expression value, boolean d
             throw new SqlException(SqlState.OVERFLOW, "percentile value " + fraction + " is not between 0 and 1");
         }
         Percentile percentile = new Percentile(fraction, isContinuous(name), descending);
-        return Compound.of(new Measure(percentile, List.of(holdsSpaces() ? behindItsKey() : value))).parts().getFirst();
+        return Compound.of(new Measure(percentile, List.of(holdsSpaces() ? behindItsKey() : value)))
+                .parts()
+                .getFirst();
     }
 
     private boolean holdsSpaces() {
@@ -82,7 +84,8 @@ record PercentileCalls(Binding binding, String name, Expression value, boolean d
     /** A percentile sorts what is held, so a BPCHAR goes into an array after its key. */
     private Expression behindItsKey() {
         TypedExpression term = TypedExpression.of(value);
-        Expression pair = ArrayTerms.of(List.of(TypedExpression.of(Coercions.sortable(term)), Coercions.withPadding(term)));
+        Expression pair =
+                ArrayTerms.of(List.of(TypedExpression.of(Coercions.sortable(term)), Coercions.withPadding(term)));
         return Conditions.choose(Expressions.test(Function.IS_NULL, value), new Literal(null, pair.type()), pair);
     }
 
@@ -108,16 +111,14 @@ record PercentileCalls(Binding binding, String name, Expression value, boolean d
         if (fractions.isEmpty()) {
             throw SqlException.notSupported("An empty array for " + name);
         }
-        return new Compound(
-                fractions.stream()
-                        .map(this::measure)
-                        .toList(),
-                results -> {
-                    Expression all = ArrayTerms.of(
-                            results.stream().map(this::fromMeasured).map(TypedExpression::of).toList());
-                    return Conditions.choose(
-                            Expressions.test(Function.IS_NULL, results.getFirst()), new Literal(null, all.type()), all);
-                });
+        return new Compound(fractions.stream().map(this::measure).toList(), results -> {
+            Expression all = ArrayTerms.of(results.stream()
+                    .map(this::fromMeasured)
+                    .map(TypedExpression::of)
+                    .toList());
+            return Conditions.choose(
+                    Expressions.test(Function.IS_NULL, results.getFirst()), new Literal(null, all.type()), all);
+        });
     }
 
     /** A parameter is NULL while its statement is only being described. */

@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import java.util.Objects;
 import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.sql.bind.BoundNames.NamedJoin;
 import dev.tideline.sql.bind.BoundNames.Use;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -57,7 +57,12 @@ final class PortableTables {
 
     /** @param uses empty if the text could not be bound */
     PortableTables(
-            String query, List<TableMention> mentions, BoundNames bound, Optional<List<Use>> uses, Respelling text, Optional<PortableRow> policyRow) {
+            String query,
+            List<TableMention> mentions,
+            BoundNames bound,
+            Optional<List<Use>> uses,
+            Respelling text,
+            Optional<PortableRow> policyRow) {
         this.query = query;
         this.tokens = Lexer.tokens(query);
         this.mentions = mentions;
@@ -139,13 +144,16 @@ final class PortableTables {
                 .flatMap(names -> writtenOut(names.columns(), field -> tableWith(field, names), isInside));
         // LATERAL shows the neighbours to all of the join, and not only to its own lateral items.
         List<Use> captured = usesIn(join)
-                .filter(use -> found.filter(named -> named.neighbourWouldTake(use)).isPresent())
+                .filter(use ->
+                        found.filter(named -> named.neighbourWouldTake(use)).isPresent())
                 .toList();
         boolean mustBeLateral = found.filter(named -> usesIn(join).anyMatch(named::readsNeighbour))
                 .isPresent();
         boolean mayBeLateral = captured.isEmpty()
                 || (mustBeLateral
-                        && captured.stream().allMatch(use -> qualify(use, found.orElseThrow().lateral())));
+                        && captured.stream()
+                                .allMatch(
+                                        use -> qualify(use, found.orElseThrow().lateral())));
         if (outputs.isEmpty() || (mustBeLateral && !mayBeLateral)) {
             inside.forEach(mention -> inSubqueries.add(mention.start()));
             return;
@@ -183,7 +191,9 @@ final class PortableTables {
         Optional<String> ofPolicy = policyRow
                 .filter(row -> mentions.stream()
                         .noneMatch(other -> other.alias().isEmpty()
-                                && other.source().name().equals(row.table().source().name())))
+                                && other.source()
+                                        .name()
+                                        .equals(row.table().source().name())))
                 .flatMap(row -> row.withSchema(use));
         Optional<String> spelled = ofPolicy.or(() -> use.field()
                 .filter(field -> policyRow.filter(row -> row.has(field)).isEmpty())
@@ -196,7 +206,8 @@ final class PortableTables {
                                         .count()
                                 == 1)
                         .filter(_ -> !field.isHidden())
-                        .map(table -> QuotingFunctions.name(aliasOf(table)) + "." + QuotingFunctions.name(field.name()))));
+                        .map(table ->
+                                QuotingFunctions.name(aliasOf(table)) + "." + QuotingFunctions.name(field.name()))));
         spelled.ifPresent(name -> text.replace(use.node().span(), name));
         return spelled.isPresent();
     }

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -100,7 +99,9 @@ public final class PortableText {
                 }
                 row.respell(tree, binding.orElseThrow());
             }
-            boolean isExact = new PortableTables(query, Objects.requireNonNull(byIsOwn.get(false)), names, uses(), text, Optional.of(row)).respell();
+            boolean isExact = new PortableTables(
+                            query, Objects.requireNonNull(byIsOwn.get(false)), names, uses(), text, Optional.of(row))
+                    .respell();
             return Optional.of(text.from(own.name().span().end() + " WHERE ".length()))
                     .filter(_ -> isExact);
         });

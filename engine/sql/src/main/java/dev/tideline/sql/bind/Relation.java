@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.typing.Coercions;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.plan.Expression;
@@ -14,6 +13,7 @@ import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;
 import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.sql.typing.BareColumns;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.FixedLengths;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;

@@ -56,7 +56,8 @@ final class SpacedRecursions {
         boolean trims = call.function() == Function.KEY_OF
                 || (call.function() == Function.CAST
                         && call.arguments().getFirst().type().isArray() == result.isArray());
-        boolean mayShow = !trims && result.layout() == Type.Layout.TEXT && !PaddedTextType.holdsSpaces(result.element());
+        boolean mayShow =
+                !trims && result.layout() == Type.Layout.TEXT && !PaddedTextType.holdsSpaces(result.element());
         return call.arguments().stream()
                 .anyMatch(argument ->
                         (mayShow && PaddedTextType.holdsSpaces(argument.type().element())) || seesSpaces(argument));

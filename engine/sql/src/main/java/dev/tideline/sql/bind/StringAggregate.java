@@ -31,7 +31,10 @@ final class StringAggregate {
         }
         ExpressionBinder binder = new ExpressionBinder(scope);
         Expression given = binder.term(operands.get(0)).value();
-        Expression text = given.type().kind() == Type.Kind.BPCHAR || given.type().isVarchar() ? Coercions.cast(given, Type.TEXT) : given;
+        Expression text =
+                given.type().kind() == Type.Kind.BPCHAR || given.type().isVarchar()
+                        ? Coercions.cast(given, Type.TEXT)
+                        : given;
         TypedExpression between = binder.term(operands.get(1));
         Expression delimiter = between instanceof TypedExpression.Untyped untyped
                         && text.type().equals(Type.BYTEA)

@@ -96,7 +96,9 @@ public final class ArrayTerms {
                 Coercions.vectorAsArray(array),
                 Type.arrayOf(
                         value instanceof TypedExpression.Typed(Expression left)
-                                ? TextTypes.compared(List.of(value)).orElse(left.type()).element()
+                                ? TextTypes.compared(List.of(value))
+                                        .orElse(left.type())
+                                        .element()
                                 : Type.TEXT));
         if (!typed.type().isArray()) {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");

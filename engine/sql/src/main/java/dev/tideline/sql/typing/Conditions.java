@@ -7,7 +7,6 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -36,19 +35,24 @@ public final class Conditions {
 
     /** IN, with a list. As in PostgreSQL, two or more constant texts first get one type, in which the value has a say. */
     public static Expression in(TypedExpression value, List<TypedExpression> list, UnaryOperator<Expression> folder) {
-        List<TypedExpression> terms = Stream.concat(Stream.of(value), list.stream()).toList();
+        List<TypedExpression> terms =
+                Stream.concat(Stream.of(value), list.stream()).toList();
         if (TextTypes.compared(terms).isEmpty()) {
             return equalsAny(value, list, folder);
         }
-        List<TypedExpression> constants = list.stream().filter(Conditions::isConstant).toList();
+        List<TypedExpression> constants =
+                list.stream().filter(Conditions::isConstant).toList();
         List<Expression> tests = new ArrayList<>();
         if (constants.size() > 1) {
-            List<TypedExpression> alike = Coercions.unify(
-                            Stream.concat(Stream.of(value), constants.stream()).toList(), "IN")
-                    .stream()
-                    .skip(1)
-                    .map(TypedExpression::of)
-                    .toList();
+            List<TypedExpression> alike =
+                    Coercions.unify(
+                                    Stream.concat(Stream.of(value), constants.stream())
+                                            .toList(),
+                                    "IN")
+                            .stream()
+                            .skip(1)
+                            .map(TypedExpression::of)
+                            .toList();
             tests.add(equalsAny(value, alike, folder));
         }
         list.stream()

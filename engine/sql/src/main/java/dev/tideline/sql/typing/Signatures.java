@@ -1,6 +1,5 @@
 package dev.tideline.sql.typing;
 
-import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;

@@ -42,7 +42,8 @@ final class TextTypes {
                                 && type.isArray() == types.getFirst().isArray())) {
             return Optional.empty();
         }
-        boolean hasText = types.stream().map(Type::element).anyMatch(type -> type.equals(Type.TEXT) && !type.isVarchar());
+        boolean hasText =
+                types.stream().map(Type::element).anyMatch(type -> type.equals(Type.TEXT) && !type.isVarchar());
         return types.stream()
                 .filter(type -> !hasText && type.element().kind() == Type.Kind.BPCHAR)
                 .max(Comparator.comparingInt(type -> type.element().precision()))

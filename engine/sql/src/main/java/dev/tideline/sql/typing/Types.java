@@ -1,7 +1,6 @@
 package dev.tideline.sql.typing;
 
 import dev.tideline.columns.Numerics;
-import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Type.Kind;
 import java.util.Optional;

@@ -1,12 +1,12 @@
 package dev.tideline.sql.upgrade;
 
-import dev.tideline.sql.tree.ExpressionNode.InList;
-import dev.tideline.sql.tree.ExpressionNode.Comparison;
-import dev.tideline.sql.tree.ExpressionNode.Between;
 import dev.tideline.columns.Type;
 import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.Between;
 import dev.tideline.sql.tree.ExpressionNode.Case;
+import dev.tideline.sql.tree.ExpressionNode.Comparison;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.ExpressionNode.InList;
 import dev.tideline.sql.tree.ExpressionNode.Subscript;
 import dev.tideline.sql.tree.Span;
 import java.util.ArrayList;
@@ -44,7 +44,8 @@ final class OldVectors {
         Stream<Stream<ExpressionNode>> ofCases = text.find(Case.class).stream()
                 .filter(choice -> choice.operand() != null)
                 .map(choice -> Stream.concat(
-                        Stream.of(choice.operand()), choice.branches().stream().flatMap(branch -> branch.tests().stream())));
+                        Stream.of(choice.operand()),
+                        choice.branches().stream().flatMap(branch -> branch.tests().stream())));
         Stream<Stream<ExpressionNode>> ofTests = Stream.of(Comparison.class, InList.class, Between.class)
                 .flatMap(form -> text.find(form).stream())
                 .map(test -> test.children().stream().map(ExpressionNode.class::cast));

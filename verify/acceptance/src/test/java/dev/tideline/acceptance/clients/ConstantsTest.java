@@ -113,7 +113,8 @@ class ConstantsTest {
         assertFails("0A000", () -> CLUSTER.execute(0, "INSERT INTO keyed_mix VALUES ('a ')"));
         assertFails("0A000", () -> CLUSTER.execute(0, "UPDATE keyed_mix SET code = 'a ' WHERE code = 'b'"));
         assertFails("0A000", () -> CLUSTER.execute(0, "ALTER TABLE keyed_mix ADD UNIQUE (other)"));
-        assertThat(CLUSTER.query(0, "SELECT other FROM keyed_mix WHERE code = 'a  '")).containsExactly("x ");
+        assertThat(CLUSTER.query(0, "SELECT other FROM keyed_mix WHERE code = 'a  '"))
+                .containsExactly("x ");
     }
 
     @Test

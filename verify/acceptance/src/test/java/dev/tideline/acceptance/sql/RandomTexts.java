@@ -152,7 +152,10 @@ final class RandomTexts {
                 hasParameters && random.nextInt(3) > 0
                         ? parameter(pick(PARAMETER_TYPES), quoted())
                         : quoted() + (random.nextBoolean() ? "" : "::" + pick(TYPES));
-            case "list" -> hasParameters ? parameter(pick(List.of("bpchar[]", "varchar[]", "text[]")), quotedList()) : quotedList();
+            case "list" ->
+                hasParameters
+                        ? parameter(pick(List.of("bpchar[]", "varchar[]", "text[]")), quotedList())
+                        : quotedList();
             case "type" -> pick(TYPES);
             case "element" -> pick(List.of("bpchar", "varchar", "text"));
             default -> pick(List.of("UNION", "INTERSECT", "EXCEPT", "INTERSECT ALL", "EXCEPT ALL"));

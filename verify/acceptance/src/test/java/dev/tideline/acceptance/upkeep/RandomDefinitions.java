@@ -62,7 +62,8 @@ final class RandomDefinitions {
             List.of("sum(j.s)", "count(*)", "sum(length(to_jsonb(j)::text))", "sum(j.s + g.{c.id})");
 
     private static final List<String> JOIN_BOUNDS = List.of("2", "g.{c.id}", "{c.id}");
-    private static final List<String> OUTER_NAMES = List.of("2", "{a.id}", "{a.kg} / 10", "(SELECT {a.id})", "{a}.{a.id}");
+    private static final List<String> OUTER_NAMES =
+            List.of("2", "{a.id}", "{a.kg} / 10", "(SELECT {a.id})", "{a}.{a.id}");
 
     private static final List<String> CONDITIONS = List.of(
             "{a.kg} < 30",
@@ -159,7 +160,11 @@ final class RandomDefinitions {
 
     private String joinBesideNeighbour() {
         return "(SELECT %s FROM {C} g, ({B} e JOIN generate_series(1, %s) s ON s <= %s AND to_jsonb(e) <> '{}') j%s)"
-                .formatted(pick(JOIN_OUTPUTS), pick(JOIN_BOUNDS), pick(OUTER_NAMES), pick(List.of("", "", " (p, q, r, s)")));
+                .formatted(
+                        pick(JOIN_OUTPUTS),
+                        pick(JOIN_BOUNDS),
+                        pick(OUTER_NAMES),
+                        pick(List.of("", "", " (p, q, r, s)")));
     }
 
     /** One that must leave each user the rows that it had. */
