@@ -1,8 +1,8 @@
 # A voter halted when it was refused a thread for an election
 
-Status: open
+Status: fixed
 
-2027-01-09. Fixed in part.
+2027-01-09, and the rest on 2027-01-10.
 
 **Who found it.** An independent model review of the known bugs, from the manual.
 
@@ -18,4 +18,8 @@ Status: open
 
 **A twin.** A voter also halted if Ratis had to close for another reason during a shortage. It now starts and closes Ratis only once it has seen that 32 threads can be had. The test is `soDoesOneWhoseRatisFailsWhileThereAreNone`.
 
-**Still open.** A node halts if the shortage begins just while Ratis starts or closes, which leaves its files locked, or if it kills a thread that is not Ratis's. `RefusedThreadTest.aVoterThatIsRefusedTheThreadToCloseRatisDoesNotCarryOn` shows it.
+**A shortage that begins just while Ratis starts or closes** still halted the node, since Ratis would have kept its files locked. A start that is refused is now closed, and tried again.
+Ratis closes its division on a new thread, and only once. If that thread is refused, the supervisor closes the division itself.
+Tests: `soDoesOneThatIsRefusedTheThreadToCloseRatis`, which replaces an expected failure, and `soDoesOneThatIsRefusedThreadsWhileRatisStarts`, which refuses each place that asks, once.
+
+**By design.** A node still halts if even that closing fails, or if a refusal kills a thread that is not Ratis's. Neither has been seen.

@@ -6,12 +6,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.MemoizedSupplier;
@@ -23,6 +28,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class RefusedThreadTest {
+    private static final String REFUSAL = "unable to create native thread: process/resource limits reached";
+    private static final Pattern STARTING = Pattern.compile("\\.(RaftRun|LeaderWatch|RaftServerImpl)\\.start\\(");
+
     @Test
     void aVoterThatIsRefusedTheThreadForAnElectionVotesAgainOnceThereAreThreads(@TempDir Path folder) throws Exception {
         assertVotesAgain(folder, "FollowerState", voter -> voter.transport().ignore(_ -> true));
@@ -53,7 +61,7 @@ class RefusedThreadTest {
                     if (Thread.currentThread().getName().endsWith(asker)) {
                         refused.complete(null);
                     }
-                    throw new OutOfMemoryError("unable to create native thread: process/resource limits reached");
+                    throw new OutOfMemoryError(REFUSAL);
                 }
                 return marked;
             }
@@ -77,40 +85,72 @@ class RefusedThreadTest {
             assertThat(halts).noneMatch(OutOfMemoryError.class::isInstance);
 
             cluster.node(0).transport().ignore(_ -> false);
-            while (!cluster.node(0).canVote()) {
-                Thread.sleep(10);
-            }
-            cluster.stop(1, 2);
-            cluster.create(0, "needs its vote");
-            assertThat(cluster.tables(3)).containsExactlyInAnyOrder("first", "needs its vote");
+            assertItsVoteCounts(cluster);
         } finally {
             Thread.setDefaultUncaughtExceptionHandler(usual);
         }
     }
 
-    /** A node halts when one of its threads dies so. Otherwise it would look healthy, and never vote again. */
     @Test
-    void aVoterThatIsRefusedTheThreadToCloseRatisDoesNotCarryOn(@TempDir Path folder) throws Exception {
+    void soDoesOneThatIsRefusedTheThreadToCloseRatis(@TempDir Path folder) throws Exception {
         try (var cluster = new CatalogCluster(folder, 5).startAll()) {
+            cluster.create(0, "first");
             Object voter = Internals.get(cluster.node(0), "voter");
             Object run = Internals.get(voter, "run");
-            Object server = Internals.get(run, "server");
-            var death = new CompletableFuture<Throwable>();
-            ((Thread) Internals.get(voter, "supervisor")).setUncaughtExceptionHandler((_, e) -> death.complete(e));
+            var refusals = new AtomicInteger();
             ExecutorService refusing = Executors.newCachedThreadPool(_ -> {
-                throw new OutOfMemoryError("unable to create native thread: process/resource limits reached");
+                refusals.incrementAndGet();
+                throw new OutOfMemoryError(REFUSAL);
             });
-            Internals.set(server, "executor", MemoizedSupplier.valueOf(() -> refusing));
-            try {
-                fail(run);
+            Internals.set(Internals.get(run, "server"), "executor", MemoizedSupplier.valueOf(() -> refusing));
+            Thread supervisor = (Thread) Internals.get(voter, "supervisor");
 
-                assertThat(death).succeedsWithin(Duration.ofSeconds(60)).isInstanceOf(OutOfMemoryError.class);
-            } finally {
-                ((JvmPauseMonitor) Internals.get(server, "pauseMonitor")).stop();
-                ((RaftServer.Division) Internals.get(run, "division")).close();
+            fail(run);
+            while (refusals.get() == 0 || Objects.equals(Internals.get(voter, "run"), run)) {
+                assertThat(supervisor.isAlive()).isTrue();
+                Thread.sleep(10);
             }
+
+            assertItsVoteCounts(cluster);
         }
-        Assumptions.abort("Known issue voter-halts-when-refused-a-thread: its node should have gone on serving");
+    }
+
+    /** Each place in a start that asks for a thread is refused once, though the voter has just seen that there are enough. */
+    @Test
+    void soDoesOneThatIsRefusedThreadsWhileRatisStarts(@TempDir Path folder) throws Exception {
+        Set<List<String>> refusedAt = ConcurrentHashMap.newKeySet();
+        var limited = new InheritableThreadLocal<Boolean>() {
+            @Override
+            protected Boolean childValue(Boolean marked) {
+                List<String> place = StackWalker.getInstance()
+                        .walk(frames -> frames.map(Object::toString).toList());
+                if (place.stream().anyMatch(frame -> STARTING.matcher(frame).find()) && refusedAt.add(place)) {
+                    throw new OutOfMemoryError(REFUSAL);
+                }
+                return marked;
+            }
+        };
+        try (var cluster = new CatalogCluster(folder, 5).startAll()) {
+            cluster.stop(0);
+            cluster.create(1, "first");
+            limited.set(true);
+            cluster.start(0);
+            limited.remove();
+
+            assertItsVoteCounts(cluster);
+            assertThat(refusedAt).hasSizeGreaterThan(2);
+        }
+    }
+
+    private static void assertItsVoteCounts(CatalogCluster cluster) throws Exception {
+        Thread supervisor = (Thread) Internals.get(cluster.node(0), "voter", "supervisor");
+        while (!cluster.node(0).canVote()) {
+            assertThat(supervisor.isAlive()).as("a node halts if this dies").isTrue();
+            Thread.sleep(10);
+        }
+        cluster.stop(1, 2);
+        cluster.create(0, "needs its vote");
+        assertThat(cluster.tables(3)).containsExactlyInAnyOrder("first", "needs its vote");
     }
 
     private static void fail(Object run) throws ReflectiveOperationException {

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * Keeps Ratis running on this node for as long as it is a voter, or other voters treat it as one.
  * Whatever goes wrong, the cure is the same: start again behind the fence, with no files if need be.
  * The exception is whole files that this build cannot read. They are left as they are, and the voter stops for good.
- * It starts and closes Ratis only while threads can be had. If one is refused just then after all, the supervisor dies, which halts a node.
+ * It starts and closes Ratis only while threads can be had. If one is refused just then after all, it closes what is left, and tries again.
  */
 public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
@@ -52,6 +52,10 @@ public final class Voter implements AutoCloseable {
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread supervisor =
             Thread.ofPlatform().name("raft-supervisor").daemon().unstarted(this::supervise);
+
+    /** Whether Ratis has been told to close, and may not have. Only the supervisor uses it. */
+    private boolean isClosing;
+
     private volatile RaftRun run;
     private volatile Canvass canvass;
     private volatile long wantedNanos;
@@ -283,11 +287,11 @@ public final class Voter implements AutoCloseable {
                 }
                 pause(TICK_MILLIS);
             } catch (Exception | OutOfMemoryError e) {
-                // Ratis needs threads to start and to close. Left half-way it keeps its files locked, and may go on
-                // leading.
-                if (e instanceof OutOfMemoryError refusal && Heap.isForWantOfThread(refusal)) {
+                // Left half-way, Ratis keeps its files locked, and may go on leading.
+                if (isClosing && e instanceof OutOfMemoryError refusal && Heap.isForWantOfThread(refusal)) {
                     throw refusal;
                 }
+                isClosing = false;
                 if (Failures.unreadable(e).orElse(null) instanceof Throwable cause) {
                     LOG.error(
                             "Node {} cannot read what its catalog has committed, and stops voting",
@@ -363,11 +367,32 @@ public final class Voter implements AutoCloseable {
                 run = null;
                 awaitThreads();
             }
-            started.close();
+            closeRatis(started);
         } finally {
             run = null;
             canvass = null;
         }
+    }
+
+    /** Ratis closes its division on another thread, and tries only once. If that thread is refused, this one does its work. */
+    private void closeRatis(RaftRun ending) {
+        isClosing = true;
+        try {
+            ending.close();
+        } catch (OutOfMemoryError refusal) {
+            if (!Heap.isForWantOfThread(refusal)) {
+                throw refusal;
+            }
+            try {
+                ending.server().getDivision(RaftPeers.GROUP).close();
+            } catch (IOException | RuntimeException failure) {
+                refusal.addSuppressed(failure);
+                throw refusal;
+            }
+            // This stops the rest.
+            ending.close();
+        }
+        isClosing = false;
     }
 
     /** Files are blamed only if they fail twice on a disk that takes writes. */
@@ -385,8 +410,8 @@ public final class Voter implements AutoCloseable {
             try {
                 starting.start(settings);
                 return starting;
-            } catch (IOException | RuntimeException e) {
-                starting.close();
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
+                closeRatis(starting);
                 // Ratis applies entries while it starts, and closes if one is unreadable. The exception then says
                 // only that it has closed, which would pass for damage.
                 if (starting.unreadable().orElse(null) instanceof Throwable cause) {
