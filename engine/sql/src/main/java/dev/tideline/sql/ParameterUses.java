@@ -3,6 +3,7 @@ package dev.tideline.sql;
 import dev.tideline.sql.tree.ExpressionNode.Between;
 import dev.tideline.sql.tree.ExpressionNode.Over;
 import dev.tideline.sql.tree.ExpressionNode.Placeholder;
+import dev.tideline.sql.tree.ExpressionNode.SubqueryTest;
 import dev.tideline.sql.tree.QueryNode.Ordered;
 import dev.tideline.sql.tree.QueryNode.Select;
 import dev.tideline.sql.tree.SortItem;
@@ -45,6 +46,8 @@ final class ParameterUses {
                 visit(ordered.offset());
                 visit(ordered.limit());
             }
+            // A subquery comes before the value that is sought in it.
+            case SubqueryTest test -> test.children().reversed().forEach(this::visit);
             case Over over -> {
                 visit(over.call());
                 windows.add(over.window());
