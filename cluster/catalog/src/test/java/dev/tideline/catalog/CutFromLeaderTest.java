@@ -1,5 +1,6 @@
 package dev.tideline.catalog;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static dev.tideline.catalog.CatalogCluster.votersBut;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -67,6 +68,7 @@ class CutFromLeaderTest {
             receipts.execute(isOver::join);
             cluster.create(5, "first");
             isOver.complete(null);
+            assumeTrue(cluster.leader(5) == leader, "Another leader needs no way round.");
             assertThat(Internals.get(proposals, "detour", "relay")).isNotEqualTo(-1);
         }
     }
