@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
@@ -242,31 +243,36 @@ class AuditTest {
     }
 
     /** Gives the files that have its entry. */
-    private static List<Path> crashAfterAQueryNamed(String name) throws SQLException, IOException {
+    private static Set<Path> crashAfterAQueryNamed(String name) throws SQLException, IOException {
         try (Connection last = cluster.connect(4)) {
-            List<Path> holding =
-                    List.copyOf(filesAfterAQueryThatCannotBeSaved(last, name).keySet());
+            filesAfterAQueryThatCannotBeSaved(last, name);
             cluster.kill(4);
-            return holding;
         }
+        return filesWith(name).keySet();
     }
 
     /** It kills three nodes first. */
     private static Map<Path, byte[]> filesAfterAQueryThatCannotBeSaved(Connection toNode4, String name)
             throws SQLException, IOException {
-        File unsaved = cluster.local().dataDirectory(4).resolve("unsaved-audit").toFile();
-        Map<Path, byte[]> holding = new HashMap<>();
         cluster.kill(0, 1, 2);
         execute(toNode4, "SET statement_timeout = '200ms'");
         assertFails("57014", () -> TestCluster.query(toNode4, "SELECT (TABLE pay), 'hunter9' AS " + name));
+        Map<Path, byte[]> holding = Map.of();
         while (holding.isEmpty()) {
             pause();
-            for (File file : Objects.requireNonNullElse(unsaved.listFiles(), new File[0])) {
-                String content = contentOf(file.toPath());
-                assertThat(content).doesNotContain("hunter9");
-                if (content.contains(name) && file.getName().endsWith(".audit")) {
-                    holding.put(file.toPath(), content.getBytes(StandardCharsets.ISO_8859_1));
-                }
+            holding = filesWith(name);
+        }
+        return holding;
+    }
+
+    private static Map<Path, byte[]> filesWith(String name) throws IOException {
+        File unsaved = cluster.local().dataDirectory(4).resolve("unsaved-audit").toFile();
+        Map<Path, byte[]> holding = new HashMap<>();
+        for (File file : Objects.requireNonNullElse(unsaved.listFiles(), new File[0])) {
+            String content = contentOf(file.toPath());
+            assertThat(content).doesNotContain("hunter9");
+            if (content.contains(name) && file.getName().endsWith(".audit")) {
+                holding.put(file.toPath(), content.getBytes(StandardCharsets.ISO_8859_1));
             }
         }
         return holding;
