@@ -89,7 +89,7 @@ public final class Node {
         try {
             Heap.guard();
             PrivateFolder.createOnlyPrivateFiles();
-            var catalog = start(NodeOptions.fromArguments(arguments), Runtime.getRuntime()::addShutdownHook);
+            var catalog = start(NodeOptions.fromArguments(arguments), ExitDeadline::addShutdownHook);
             FreezeDetector.ofNetworkThread(catalog.transport()::execute).start();
             CompilerPriority.start(catalog.transport()::execute);
         } catch (Exception | Error e) {
