@@ -52,7 +52,8 @@ public record Budget(long heapBytes) {
         return heapBytes / 8 / Entry.PART_BYTES;
     }
 
-    void checkGrowth(CatalogState before, CatalogState after) {
+    /** @param dropsFreely whether it is no growth if a table or a column only gets the longer name of one that is dropped */
+    void checkGrowth(CatalogState before, CatalogState after, boolean dropsFreely) {
         boolean defines = after.tables.definitionBytes() > before.tables.definitionBytes()
                 || after.views != before.views
                 || after.aggregates() != before.aggregates()
@@ -60,8 +61,12 @@ public record Budget(long heapBytes) {
                 || !after.registry.sharesDefinitionsWith(before.registry);
         long mostDefinitions = spareBytes() / 4;
         long definitions = defines ? Footprint.definitions(after) : 0;
-        if (definitions > mostDefinitions && definitions > Footprint.definitions(before)) {
-            throw full("Tables, views, aggregates and users", mostDefinitions, "Drop some");
+        if (definitions > mostDefinitions) {
+            long growth = definitions - Footprint.definitions(before);
+            if (growth > 0
+                    && !(dropsFreely && growth <= Footprint.leftByDrops(after) - Footprint.leftByDrops(before))) {
+                throw full("Tables, views, aggregates and users", mostDefinitions, "Drop some");
+            }
         }
         long mostLists = spareBytes() / 5 * 2;
         long lists = after.tables == before.tables ? 0 : Footprint.segmentLists(after);

@@ -242,9 +242,19 @@ public sealed interface Command {
     @Since(14)
     record UnderLocks(List<Long> locks, Command command) implements Command {}
 
-    /** What a client asks for. Refused unless its user has the rights at that moment, and it keeps to the {@link Budget}. */
+    /**
+     * What a client asks for. Refused unless its user has the rights at that moment, and it keeps to the {@link Budget}.
+     *
+     * @param dropsFreely whether the hidden names of what it drops may exceed the budget. False in the logs of earlier builds.
+     */
     @Since(2)
-    record OnBehalf(Rights rights, Command command) implements Command {}
+    record OnBehalf(
+            Rights rights, Command command, @Since(14) boolean dropsFreely) implements Command {
+        /** {@link Screening} decides the rest. */
+        public OnBehalf(Rights rights, Command command) {
+            this(rights, command, false);
+        }
+    }
 
     /**
      * Takes all the steps or none, and ends the upload, unless that is 0 or a lease. A repeat of a load changes nothing.

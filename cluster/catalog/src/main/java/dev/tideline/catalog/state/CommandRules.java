@@ -56,7 +56,7 @@ final class CommandRules {
     private static CatalogState.Step apply(CatalogState before, Command command, long version, long clockMillis) {
         try {
             WellFormed.check(command);
-            if (command instanceof Command.OnBehalf(Rights asker, Command.Restore restore)) {
+            if (command instanceof Command.OnBehalf(Rights asker, Command.Restore restore, boolean _)) {
                 asker.check(before);
                 return restore(before, restore, version, clockMillis);
             }
@@ -93,7 +93,7 @@ final class CommandRules {
         if (restore.keepsPast()) {
             draft.adopt(draft.pastRules().advance());
         }
-        Budget.of(draft.members).checkGrowth(before, draft.state());
+        Budget.of(draft.members).checkGrowth(before, draft.state(), false);
         return draft.finish(draft.saved(0));
     }
 
@@ -206,16 +206,17 @@ final class CommandRules {
                 locks.forEach(id -> commits.requireStillTrue(new Premise.HoldsLock(id)));
                 yield run(change);
             }
-            case Command.OnBehalf(Rights asker, Command change) -> onBehalf(asker, change);
+            case Command.OnBehalf(Rights asker, Command change, boolean dropsFreely) ->
+                onBehalf(asker, change, dropsFreely);
         };
     }
 
-    private Outcome onBehalf(Rights asker, Command change) {
+    private Outcome onBehalf(Rights asker, Command change, boolean dropsFreely) {
         CatalogState before = draft.state();
         asker.check(before);
         draft.rights = asker;
         Outcome outcome = run(change);
-        Budget.of(draft.members).checkGrowth(before, draft.state());
+        Budget.of(draft.members).checkGrowth(before, draft.state(), dropsFreely);
         return outcome;
     }
 
@@ -233,7 +234,7 @@ final class CommandRules {
         draft.heldForMembers.clear();
         draft.isShared = true;
         SettledMembers.save(shared.members(), draft);
-        return onBehalf(Rights.OPERATOR, shared.rows());
+        return onBehalf(Rights.OPERATOR, shared.rows(), false);
     }
 
     private boolean holdsAnything(int node) {

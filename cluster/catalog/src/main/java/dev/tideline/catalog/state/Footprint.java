@@ -118,6 +118,26 @@ public final class Footprint {
                         .sum();
     }
 
+    /** The part of {@link #definitions} that a drop can add to: hidden names, and an old table's grants, which were only implied. */
+    static long leftByDrops(CatalogState state) {
+        long bytes = texts(state.directory().droppedTables().stream()
+                .map(KeptPast.DroppedTable::hiddenName)
+                .toList());
+        bytes += of(Details.UNOWNED)
+                * state.registry.details().values().stream()
+                        .filter(Details.UNOWNED::equals)
+                        .count();
+        for (StoredTable stored : state.tables.byId().values()) {
+            Table table = stored.snapshot().table();
+            for (Alteration alteration : table.alterations()) {
+                if (alteration instanceof Alteration.Dropped dropped) {
+                    bytes += text(table.column(dropped.column()).name());
+                }
+            }
+        }
+        return bytes;
+    }
+
     private static long of(Details details) {
         return GRANT
                         * (details.grants().size()

@@ -12,7 +12,7 @@ public final class Screening {
      * @param fresh holds every write that was acknowledged before the call
      */
     public static List<Entry> entries(Command command, CatalogState fresh) {
-        if (!(command instanceof Command.OnBehalf(Rights rights, Command change))) {
+        if (!(command instanceof Command.OnBehalf(Rights rights, Command change, boolean _))) {
             return readable(command, fresh);
         }
         rights.check(fresh);
@@ -20,14 +20,16 @@ public final class Screening {
             commit.claim().ifPresent(claim -> EarlierIds.requireFreeOfOldest(claim, fresh));
         }
         Budget budget = Budget.seenFromHere(fresh);
-        budget.checkTransaction(1, Footprint.of(change));
+        long definedBytes = Footprint.of(change);
+        budget.checkTransaction(1, definedBytes);
+        Command asked = new Command.OnBehalf(rights, change, definedBytes > 0);
         // While an upgrade is unfinished the log cannot carry the rights or the heaps, and these checks are all there
         // is.
         boolean carriesRights = Revisions.allHave(fresh, 2);
-        List<Entry> entries = readable(carriesRights ? command : change, fresh);
+        List<Entry> entries = readable(carriesRights ? asked : change, fresh);
         budget.checkSize(change, entries);
         if (!carriesRights || Budget.of(fresh.members()).heapBytes() == Long.MAX_VALUE) {
-            budget.checkGrowth(fresh, fresh.apply(change, fresh.clockMillis()).state());
+            budget.checkGrowth(fresh, fresh.apply(change, fresh.clockMillis()).state(), true);
         }
         return entries;
     }

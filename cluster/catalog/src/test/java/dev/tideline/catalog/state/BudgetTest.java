@@ -73,6 +73,33 @@ class BudgetTest {
     }
 
     @Test
+    void whatIsKeptUnderAHiddenNameCanBeDroppedToo() {
+        run(new Command.SetHeap(0, 8 * MEGABYTE));
+        IntStream.range(0, 10).forEach(n -> run(view("v" + n, 100_000)).orThrow());
+        run(new Command.ChangeUsers(new Users.SetLimit(Limit.Kind.KEEP_HISTORY, Optional.empty(), Optional.of(3600))));
+        run(new Command.KeepPast());
+        List<Column> columns = List.of(new Column("k", Type.BIGINT, true), new Column("j", Type.BIGINT, true));
+        long table = run(new Command.CreateTable("t", columns, List.of(0), 1))
+                .orThrow()
+                .id();
+
+        for (Command drop : List.of(
+                new Command.ChangeObjects(new ObjectChange.DropColumn(table, 1, false, false, 0)),
+                new Command.DropTable("t"))) {
+            // As earlier builds logged it, whose clients were told that nothing was dropped.
+            assertIsTooMuch(ask(drop));
+            askAsGateway(drop).orThrow();
+        }
+        assertThat(history.state().directory().isDropped(table)).isTrue();
+        assertIsTooMuch(askAsGateway(table("u", 1, 1)));
+    }
+
+    private Outcome askAsGateway(Command command) {
+        List<Entry> entries = Screening.entries(new Command.OnBehalf(Rights.OPERATOR, command), history.state());
+        return run(Entry.COMMANDS.decode(entries.getFirst().bytes()));
+    }
+
+    @Test
     void listsOfSegmentsAreBoundedToo() {
         run(new Command.SetHeap(0, 4 * MEGABYTE));
         long table = ask(table("t", 10, 1000)).orThrow().id();
@@ -130,7 +157,7 @@ class BudgetTest {
             state = state.preview(List.of(new TransactionStep.Define(create, n + 1, List.of())), Rights.OPERATOR);
         }
 
-        Budget.of(state.members()).checkGrowth(history.state(), state);
+        Budget.of(state.members()).checkGrowth(history.state(), state, true);
     }
 
     @Test
