@@ -13,6 +13,7 @@ import dev.tideline.catalog.state.Redundancy;
 import dev.tideline.catalog.state.Retirements;
 import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.catalog.state.Timeline;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.table.Snapshot;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -48,6 +49,16 @@ public interface Catalog {
      */
     default CatalogState readDefinitions() {
         return read();
+    }
+
+    /** The same promise for users alone, for which a slow node need apply nothing. */
+    default Users readUsers() {
+        return readDefinitions().users();
+    }
+
+    /** At once. They are no older than those of {@link #local}, or of any earlier {@link #readUsers}. */
+    default Users users() {
+        return local().users();
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.tideline.catalog;
 
 import dev.tideline.catalog.copy.CatchUp;
+import dev.tideline.catalog.copy.LatestUsers;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
 import dev.tideline.catalog.copy.RecentDeletions;
@@ -38,6 +39,7 @@ import dev.tideline.catalog.state.SoughtVersion;
 import dev.tideline.catalog.state.SparedVoters;
 import dev.tideline.catalog.state.Timeline;
 import dev.tideline.catalog.state.UnnamedStars;
+import dev.tideline.catalog.state.Users;
 import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;
@@ -83,6 +85,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private final CatchUp catchUp;
     private final QuorumReads reads;
     private final PatientReads fresh;
+    private final LatestUsers users;
     private final Spread spread;
     private final Liveness liveness;
     private final Voter voter;
@@ -142,9 +145,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.cutLogEvery());
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, founders);
-        reads.spare(this::isSlow);
+        // A slow node that has missed its pings is called down, and no longer slow.
+        reads.spare(node -> isSlow(node) || !isUp(node), liveness::isWell);
         var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isWell);
         fresh = new PatientReads(self(), copy, reads, sharedReads, this::tree, liveness, transport.lag(), () -> closed);
+        users = new LatestUsers(transport, copy, reads, liveness::isWell);
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
         spread.passOverAllBut(liveness::isWell);
         proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
@@ -343,6 +348,16 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     @Override
     public CatalogState readDefinitions() {
         return isSlow(self()) ? fresh.readDefinitions() : read();
+    }
+
+    @Override
+    public Users readUsers() {
+        return fresh.readUsers(users);
+    }
+
+    @Override
+    public Users users() {
+        return users.get();
     }
 
     @Override

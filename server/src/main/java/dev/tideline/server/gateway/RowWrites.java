@@ -16,6 +16,7 @@ import dev.tideline.server.copy.ColumnMapping;
 import dev.tideline.server.copy.CopyMemory;
 import dev.tideline.server.copy.PacedRecords;
 import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Repeats;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
@@ -281,7 +282,8 @@ final class RowWrites {
 
     private static InputStream data(int columns, boolean binary, WriteStatement write) {
         Caller caller = write.caller();
-        return caller.client().copyIn(columns, binary, caller.interruption());
+        Interruption interruption = caller.interruption();
+        return interruption.departure().keeping(caller.client().copyIn(columns, binary, interruption));
     }
 
     /** For a table that the statement has just made. */

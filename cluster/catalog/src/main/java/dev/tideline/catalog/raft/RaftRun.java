@@ -36,6 +36,7 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -122,6 +123,16 @@ final class RaftRun implements AutoCloseable {
     private void applied(long timeOfDayMicros) {
         clocks.applied(timeOfDayMicros);
         notes.noteSoon();
+    }
+
+    /** A leader that has committed an entry of its own takes proposals. Among 200 nodes, gossip takes 0.1 s a hop to say so. */
+    void noteLead(Candidacy.Lead lead) {
+        if (lead.leader() != liveness.lastLeader()
+                && lead.committed() >= 0
+                && division.getRaftLog().getTermIndex(lead.committed()) instanceof TermIndex committed
+                && committed.getTerm() == lead.term()) {
+            liveness.leads(lead.leader(), lead.term());
+        }
     }
 
     private void beginLeading() {

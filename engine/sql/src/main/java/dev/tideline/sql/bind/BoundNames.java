@@ -6,6 +6,7 @@ import dev.tideline.sql.tree.ExpressionNode.Star;
 import dev.tideline.sql.tree.FromNode.Aliased;
 import dev.tideline.sql.tree.FromNode.TableName;
 import dev.tideline.sql.tree.SelectItem;
+import dev.tideline.sql.tree.Span;
 import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -117,6 +118,13 @@ final class BoundNames {
 
     Optional<NamedJoin> joinAt(Aliased join) {
         return Optional.ofNullable(joins.get(Place.of(join)));
+    }
+
+    boolean isInAnother(Aliased join) {
+        Span own = join.item().span();
+        return joins.keySet().stream()
+                .map(place -> ((Aliased) place.node()).item().span())
+                .anyMatch(other -> other.start() <= own.start() && other.end() > own.end());
     }
 
     void noteUse(Use use) {

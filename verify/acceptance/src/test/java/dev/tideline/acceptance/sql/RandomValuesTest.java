@@ -10,6 +10,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares {@link RandomValues} and {@link RandomAnalysis} with PostgreSQL. For a longer hunt, set {@code -Dfuzz.count} and {@code -Dfuzz.firstSeed}. */
 class RandomValuesTest {
@@ -33,6 +35,11 @@ class RandomValuesTest {
         }
         twins.execute(RandomValues.TABLE);
         twins.execute(new RandomValues(FIRST_SEED).rows());
+        twins.execute(RandomTexts.TABLE);
+        RandomTexts texts = new RandomTexts(FIRST_SEED, false);
+        for (int id = 0; id < 24; id++) {
+            twins.execute(texts.row(id));
+        }
     }
 
     @Test
@@ -65,6 +72,31 @@ class RandomValuesTest {
         }
         assertThat(differences).isEmpty();
         assertThat(answered).isGreaterThan(COUNT / 5);
+    }
+
+    /** PostgreSQL refuses some mixes of arrays that have an answer here. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(900)
+    void lastSpacesCountAsInPostgres(boolean hasParameters) throws SQLException {
+        List<String> differences = new ArrayList<>();
+        int answered = 0;
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + COUNT / 2; seed++) {
+            RandomTexts texts = new RandomTexts(seed * 7919, hasParameters);
+            String query = texts.query();
+            String prepare = "PREPARE q" + texts.parameterTypes() + " AS " + query;
+            String execute = "EXECUTE q" + texts.arguments();
+            if (Answer.of(twins.postgres(), prepare).error() == null) {
+                answered++;
+                Answer prepared = Answer.of(twins.tideline(), prepare);
+                Answer.of(twins.postgres(), execute)
+                        .difference(prepared.error() == null ? Answer.of(twins.tideline(), execute) : prepared, false)
+                        .ifPresent(how -> differences.add(prepare + "; " + execute + "\n    " + how));
+            }
+            twins.execute("DEALLOCATE ALL");
+        }
+        assertThat(differences).isEmpty();
+        assertThat(answered).isGreaterThan(COUNT / 3);
     }
 
     /** Where a query has two faults, either may be found first. PostgreSQL also spares an operand beside a constant NULL, so a few may fail only here. */
