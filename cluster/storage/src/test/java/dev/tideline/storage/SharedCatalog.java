@@ -33,6 +33,8 @@ final class SharedCatalog {
 
     final Set<Integer> up = ConcurrentHashMap.newKeySet();
 
+    final Set<Integer> slow = ConcurrentHashMap.newKeySet();
+
     final Set<Integer> slowDisks = ConcurrentHashMap.newKeySet();
 
     /** Nodes whose local copy stands still unless they read or submit. */
@@ -156,6 +158,11 @@ final class SharedCatalog {
             @Override
             public boolean isUp(int other) {
                 return up.contains(other);
+            }
+
+            @Override
+            public boolean isSlow(int other) {
+                return slow.contains(other);
             }
 
             @Override

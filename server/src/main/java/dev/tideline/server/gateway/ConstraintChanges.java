@@ -15,6 +15,7 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.table.TextLimits;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -29,7 +30,9 @@ import dev.tideline.sql.Planner;
 import dev.tideline.sql.TableConstraint;
 import dev.tideline.sql.bind.ColumnLists;
 import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.TypedExpression;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -93,11 +96,6 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
 
     void addKey(CatalogObject relation, Optional<String> given, List<String> names, Index.Uniqueness uniqueness) {
         List<Integer> columns = ColumnLists.ordinals(names, tableOf(relation));
-        if (columns.stream()
-                .map(tableOf(relation)::column)
-                .anyMatch(column -> PaddedTextType.holdsSpaces(column.type()))) {
-            throw SqlException.notSupported("A key on a BPCHAR with no length (write CHAR(n) or TEXT)");
-        }
         ConstraintNames made = new ConstraintNames(write, relation);
         String name = given.orElseGet(() -> switch (uniqueness) {
             case PRIMARY_KEY -> made.ofIndex(List.of(), "pkey");
@@ -123,6 +121,21 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
                                     write.view().names().viewer().permissions().isUnderPolicies(relation)
                                             ? "A key"
                                             : "Key " + KeyValues.print(table, columns, twice.get())));
+        }
+        if (hasRows) {
+            columns.forEach(column -> refuseLastSpaces(table, column));
+        }
+    }
+
+    private void refuseLastSpaces(Table table, int ordinal) {
+        Column column = table.column(ordinal);
+        if (!PaddedTextType.holdsSpaces(column.type())) {
+            return;
+        }
+        TypedExpression value = TypedExpression.of(new Expression.Reference(ordinal, column.type()));
+        Expression endsInSpace = Conditions.compare(Function.NOT_EQUAL, Coercions.withPadding(value), value);
+        if (probes.anyRow(table, endsInSpace, write.view(), write.caller())) {
+            throw new SqlException(SqlState.NOT_SUPPORTED, TextLimits.spacesInKey(column));
         }
     }
 

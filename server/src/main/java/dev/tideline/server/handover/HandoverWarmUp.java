@@ -5,6 +5,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Plan;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.access.Verifier;
 import dev.tideline.server.handover.HandoverMessage.AllowBytes;
 import dev.tideline.server.handover.HandoverMessage.AllowCommit;
 import dev.tideline.server.handover.HandoverMessage.CopyData;
@@ -145,6 +146,7 @@ final class HandoverWarmUp implements Client {
 
     void run() {
         ShortTurns.includeCollector();
+        Verifier.warmUp();
         RowPages pages = new RowPages(COLUMNS, TEXT, new Statement.Empty(), page -> rows.add(new RunRows(page)));
         pages.write(RESULT);
         pages.flush();

@@ -13,6 +13,7 @@ import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;
 import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.sql.typing.BareColumns;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.FixedLengths;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -144,7 +145,10 @@ record Relation(
         List<Expression> results = new ArrayList<>();
         for (Expression expression : tied.values) {
             if (expression instanceof Reference || added.containsKey(expression)) {
-                results.add(expression instanceof Reference ? expression : added.get(expression));
+                results.add(
+                        expression instanceof Reference
+                                ? expression
+                                : Coercions.cast(added.get(expression), expression.type()));
                 continue;
             }
             ArrayTerms.refuseLowerBound(TypedExpression.of(expression));

@@ -8,8 +8,6 @@ import dev.tideline.sql.Planner;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import org.junit.jupiter.api.Assumptions;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +20,11 @@ class OldVectorsTest {
     @ValueSource(
             strings = {
                 "coalesce(#, #) = #",
+                "coalesce(#, #) IN (#, #)",
+                "# NOT IN (#, coalesce(#, #)) OR v IN (v, v)",
+                "coalesce(#, #) BETWEEN # AND #",
+                "CASE # WHEN coalesce(#, #) THEN 1 WHEN # THEN 2 END",
+                "CASE coalesce(#, #) WHEN # THEN 1 END",
                 "# < coalesce(#, #) OR v = v OR coalesce(#, #) <> #",
                 "CASE WHEN true THEN coalesce(#, #) ELSE # END",
                 "CASE WHEN v = v THEN # ELSE CASE WHEN true THEN coalesce(#, #) ELSE # END END = #"
@@ -31,14 +34,6 @@ class OldVectorsTest {
                 .isInstanceOfSatisfying(
                         ViewUpgrade.Kept.class,
                         kept -> assertThat(kept.query()).isEqualTo(VIEW.formatted(form.replace("#", " (v)[:]"))));
-    }
-
-    @Test
-    void soIsOneInAList() {
-        if (upgraded("coalesce(v, v) IN (v, v)") instanceof ViewUpgrade.Lost lost) {
-            assertThat(lost.reason()).contains("counts from zero");
-            Assumptions.abort("Known issue upgrade-still-loses-some-views-of-vectors: " + lost.reason());
-        }
     }
 
     private static ViewUpgrade.Outcome upgraded(String value) {
