@@ -30,3 +30,10 @@ Every gap of 3 s or more had two elections, and the four timelines that we kept 
 | 2.9 | the first write ends |
 
 The last step is from reading. By then the waiting commits have outlasted their stream's patience, so each is withdrawn and then commits alone. That is about nine rounds of the catalog, and each needs a slow voter until one is replaced, about six seconds into the fault. A gateway gains nothing by withdrawing while it is the catalog that is slow, so its patience could stand still meanwhile. That is not built.
+
+**Since then.** A read of the catalog waited 250 ms before it asked a slow voter, even when it could not do without one. It now asks at once (`QuorumReadsTest`), and a `Withdraw` ends with the stream's verdict. That is no cure. Eight nodes on four cores of a machine with a load of 120 to 200 had gaps of 3.1, 1.9, 8.2, 4.1, 8.9, 3.4 and 1.7 s. They were not compared with the earlier build.
+- In the trial of 8.9 s the leader chose a slow heir 1 ms after its own verdict, and the heir handed over again 6 s later.
+- With a healthy heir the gaps were 4.1 and 3.4 s, and the hand-over began after 1.4 and 0.8 s.
+- The best trial was the one in which the slow leader was protected, and kept the lead for five seconds.
+
+So a leader might wait some 300 ms for the others' word, and keep the lead if most voters prove slow, until one is replaced. That is not built.

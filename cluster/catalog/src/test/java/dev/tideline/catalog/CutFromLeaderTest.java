@@ -1,9 +1,9 @@
 package dev.tideline.catalog;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static dev.tideline.catalog.CatalogCluster.votersBut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
