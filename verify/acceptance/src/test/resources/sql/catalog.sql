@@ -25,6 +25,7 @@ SELECT typname, typinput, typreceive, typelem, typarray, typlen, typcategory FRO
 SELECT has_table_privilege(oid, 'select, insert'), has_schema_privilege(relnamespace, 'USAGE'), has_column_privilege(oid, 'id', 'SELECT') FROM pg_class WHERE relname = 'Bays'
 SELECT has_table_privilege(oid, 'fly') FROM pg_class WHERE relname = 'Bays'
 SELECT pg_size_pretty(n) FROM unnest(ARRAY[0, 10239, 10240, -20000, 10485248, 999999999999]) n
+SELECT name, to_regtype(name) FROM unnest(ARRAY['"pg_catalog"."int4"', 'PG_CATALOG . "varchar"(3)[]', '"pg_catalog".text []', '"char"', 'pg_catalog.char', '"INT4"', '"public"."int4"', 'timestamp(3) with time zone', 'pg_catalog._int4']) name
 SELECT parse_ident('A."b.C"'), 'b' COLLATE "C" < 'a', 'ab' ~~ 'a%', 'ab' !~~* 'A%'
 SELECT * FROM pg_options_to_table(ARRAY['a=1', 'b=x=y'])
 SELECT set_config('application_name', 'yard', false), current_setting('nothing.here', true)

@@ -2,6 +2,9 @@
 CREATE TYPE stage AS ENUM ('booked', 'moving', 'delivered')
 CREATE TYPE stage AS ENUM ('again')
 CREATE TYPE regional_office AS ENUM ('west', 'east')
+CREATE TYPE "Odd Kind" AS ENUM ('one')
+SELECT '"public"."stage"'::regtype, 'Public.Stage[]'::regtype, '"Odd Kind"'::regtype, 'public."Odd Kind"[]'::regtype, to_regtype('"odd kind"')
+DROP TYPE "Odd Kind"
 CREATE TABLE parcels (id integer PRIMARY KEY, state stage NOT NULL DEFAULT 'booked'::stage, was public.stage[], area regional_office CHECK (area <> 'east'::regional_office OR id > 1))
 INSERT INTO parcels VALUES (1, 'moving', '{booked}', 'west'), (2, 'delivered', '{booked,moving}', 'east'), (3, 'moving', NULL, NULL)
 INSERT INTO parcels (id) VALUES (4)

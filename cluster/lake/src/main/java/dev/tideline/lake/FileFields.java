@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.files.Structs;
 import dev.tideline.files.parquet.ParquetFile;
 import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.files.parquet.ParquetStatistics;
@@ -34,8 +35,23 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
                         "%s has column \"%s\" as %s, and the table as %s"
                                 .formatted(url, field.name(), stored, column.type()));
             }
+            // An Iceberg table's schema has been compared already.
+            if (!byFieldId && !column.type().fields().isEmpty()) {
+                refuseRounding(field, column);
+            }
         });
         return found;
+    }
+
+    private void refuseRounding(Field field, Column column) {
+        Structs.roundedField(column.type(), ParquetFile.reading(url, () -> ParquetTypes.withFields(field)))
+                .filter(_ -> !hasOnlyNulls(field))
+                .ifPresent(member -> {
+                    throw new SqlException(
+                            SqlState.TYPE_MISMATCH,
+                            "%s has the field %s, which the table's column \"%s\" would round. Create the foreign table again."
+                                    .formatted(url, member, column.name()));
+                });
     }
 
     boolean hasOnlyNulls(Field field) {

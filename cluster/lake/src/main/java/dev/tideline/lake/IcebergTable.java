@@ -8,6 +8,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Table;
+import dev.tideline.files.Structs;
 import dev.tideline.plan.source.FileListing;
 import dev.tideline.plan.source.FileSplit;
 import java.io.IOException;
@@ -92,6 +93,10 @@ record IcebergTable(LakeFiles lake, ForeignFiles.Kind kind, String path, TableMe
                     SqlState.TYPE_MISMATCH,
                     "column \"%s\" must be declared as %s".formatted(column.name(), IcebergColumns.type(field)));
         }
+        Structs.roundedField(column.type(), IcebergColumns.type(field)).ifPresent(member -> {
+            throw new SqlException(
+                    SqlState.TYPE_MISMATCH, "column \"%s\" must declare its field %s".formatted(column.name(), member));
+        });
         return field;
     }
 
@@ -105,7 +110,9 @@ record IcebergTable(LakeFiles lake, ForeignFiles.Kind kind, String path, TableMe
             Types.NestedField field = metadata.schema().asStruct().field(IcebergColumns.id(wanted));
             if (field == null
                     || !IcebergColumns.field(field).equals(wanted)
-                    || !IcebergColumns.type(field).equals(column.type())) {
+                    || !IcebergColumns.type(field).equals(column.type())
+                    || Structs.roundedField(column.type(), IcebergColumns.type(field))
+                            .isPresent()) {
                 throw outdated(table, "has dropped column \"" + column.name() + "\", or changed its type");
             }
             fields.add(field);

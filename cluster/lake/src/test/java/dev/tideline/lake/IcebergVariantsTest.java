@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.tideline.catalog.state.FileLocation;
+import dev.tideline.catalog.state.ForeignFiles;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.files.parquet.ColumnDecoder;
 import dev.tideline.files.parquet.ParquetEncoder;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -103,6 +106,26 @@ class IcebergVariantsTest {
                             SqlException.class,
                             refusal -> assertThat(refusal.state()).isEqualTo(SqlState.NOT_SUPPORTED));
         }
+    }
+
+    @Test
+    void aStructWhoseFieldHasBecomeADoubleIsNotReadAsBefore() {
+        Lake.Definition then = withField(Types.FloatType.get()).define(List.of());
+        Table table = new Table(1, "t", then.columns(), List.of(), 1);
+        IcebergTable now = withField(Types.DoubleType.get());
+
+        assertThatThrownBy(() -> now.list(table, then.files())).hasMessageContaining("changed its type");
+        assertThatThrownBy(() -> now.define(then.columns())).hasMessageContaining("DOUBLE");
+    }
+
+    private IcebergTable withField(org.apache.iceberg.types.Type type) {
+        Schema schema = new Schema(
+                Types.NestedField.optional(1, "x", Types.StructType.of(Types.NestedField.optional(2, "r", type))));
+        TableMetadata table = TableMetadata.buildFrom(
+                        TableMetadata.newTableMetadata(schema, PartitionSpec.unpartitioned(), root + "/t", Map.of()))
+                .assignUUID(new UUID(0, 1).toString())
+                .build();
+        return new IcebergTable(lake(StoreAddress.folder(root)), ForeignFiles.Kind.ICEBERG_FOLDER, "t", table);
     }
 
     @Test

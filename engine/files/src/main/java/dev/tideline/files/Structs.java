@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The types of files' structs. A field that is left out of one is still in its JSONB. */
@@ -27,6 +28,37 @@ public final class Structs {
         return Type.struct(types.entrySet().stream()
                 .map(field -> new Column(field.getKey(), field.getValue(), true))
                 .toList());
+    }
+
+    /** A field is cast as it is read. This gives one of a file's struct whose values that could round, as in {@code "kg" as REAL}. */
+    public static Optional<String> roundedField(Type declared, Type stored) {
+        return declared.fields().stream()
+                .flatMap(field -> stored.fields().stream()
+                        .filter(own -> own.name().equalsIgnoreCase(field.name())
+                                && (own.name().equals(field.name()) || !hasField(declared, own.name())))
+                        .flatMap(own ->
+                                mayRound(field.type().element(), own.type().element())
+                                        ? Stream.of("\"%s\" as %s".formatted(own.name(), own.type()))
+                                        : roundedField(field.type(), own.type()).stream()))
+                .findFirst();
+    }
+
+    private static boolean hasField(Type struct, String name) {
+        return struct.fields().stream().anyMatch(field -> field.name().equals(name));
+    }
+
+    private static boolean mayRound(Type declared, Type stored) {
+        if (declared.isTime() && stored.isTime()) {
+            return !CommonTypes.of(declared, stored).equals(Optional.of(declared));
+        }
+        if (declared.isNumeric() || !CommonTypes.isNumber(declared) || !CommonTypes.isNumber(stored)) {
+            return false;
+        }
+        if (CommonTypes.isExact(declared)) {
+            return CommonTypes.isFloating(stored) || stored.scale() > declared.scale();
+        }
+        return !stored.equals(Type.REAL)
+                && !(declared.equals(Type.DOUBLE) && (stored.equals(Type.DOUBLE) || stored.equals(Type.INTEGER)));
     }
 
     /** With the fields of both. */

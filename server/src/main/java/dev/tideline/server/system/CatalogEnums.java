@@ -66,7 +66,8 @@ record CatalogEnums(Viewer viewer) {
     void listSpellings(BiConsumer<Object, Object> out) {
         for (StoredEnum stored : all()) {
             String name = stored.type().name();
-            for (String written : List.of(name, QuotingFunctions.delimited(name), schemaOf(stored) + "." + name)) {
+            for (String written :
+                    List.of(name, CatalogTypes.quoted(name), CatalogTypes.quoted(schemaOf(stored), name))) {
                 out.accept(written, stored.type().oid());
                 out.accept(written + "[]", stored.type().oid() + 1);
             }

@@ -127,7 +127,8 @@ final class CatalogTypes {
         all().map(Entry::type)
                 .forEach(type -> Stream.of(
                                 type.shortName(),
-                                '"' + type.shortName() + '"',
+                                quoted(type.shortName()),
+                                quoted("pg_catalog", type.shortName()),
                                 type.longName(),
                                 synonyms.getOrDefault(type.shortName(), type.longName()))
                         .forEach(name -> {
@@ -137,6 +138,11 @@ final class CatalogTypes {
                             }
                         }));
         return oids;
+    }
+
+    /** As {@code to_regtype} spells any name that has a quote or a schema. */
+    static String quoted(String... parts) {
+        return '"' + String.join("\".\"", parts) + '"';
     }
 
     private static void add(PostgresType type, int element) {

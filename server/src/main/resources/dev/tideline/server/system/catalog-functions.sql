@@ -9,7 +9,9 @@ CREATE FUNCTION to_regclass(name text) RETURN fact('regclass oid', array_to_stri
 
 CREATE FUNCTION regtypein(name text) RETURN coalesce(substring(name, '^\d+$'), to_regtype(name)::oid::text, raise('42704', 'type "' || name || '" does not exist'))::oid;
 CREATE FUNCTION to_regtype(name text) RETURN
-    fact('regtype oid', regexp_replace(regexp_replace(lower(btrim(name)), '^pg_catalog\.| *\([\d, ]*\)', '', 'g'), '\s+', ' ', 'g'))::oid::regtype;
+    fact('regtype oid', CASE WHEN name ~ '["\.]'
+        THEN '"' || array_to_string(parse_ident(regexp_replace(name, '(\s|\([\d, ]*\)|\[\d*\])*$', '')), '"."') || CASE WHEN name ~ '\]\s*$' THEN '"[]' ELSE '"' END
+        ELSE regexp_replace(regexp_replace(lower(btrim(name)), ' *\([\d, ]*\)', '', 'g'), '\s+', ' ', 'g') END)::oid::regtype;
 
 CREATE FUNCTION regprocin(name text) RETURN coalesce(substring(name, '^\d+$'), to_regproc(name)::oid::text)::oid;
 CREATE FUNCTION to_regproc(name text) RETURN

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Folders on a shared disk, which DuckDB writes and reads too. */
 class ParquetFolderTest {
@@ -347,6 +349,25 @@ class ParquetFolderTest {
         assertThat(cluster.query(
                         0, "SELECT (detail).weightKg, (detail).route.toCity, (detail).a FROM cased ORDER BY 1"))
                 .containsExactly("2|NULL|NULL", "5|Leeds|NULL", "NULL|NULL|NULL");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            scale; 12.5::DECIMAL(5,1); 0.049::DECIMAL(7,3); 0.049
+            floats; 0.5::FLOAT; 16777217::DOUBLE; 16777217
+            days; DATE '2027-01-01'; TIMESTAMP '2027-01-01 18:00:00'; 2027-01-01 18:00:00
+            lists; [1.5::DECIMAL(5,1)]; [1.25::DECIMAL(5,2)]; {1.25}
+            """)
+    void aLaterFilesWiderFieldIsNotRounded(String name, String narrow, String wide, String shown) throws Exception {
+        String table = "drifted_" + name;
+        String create = "CREATE FOREIGN TABLE %s FROM PARQUET '@/%1$s'".formatted(table);
+        String question = "SELECT (x).part.v FROM " + table + " WHERE id = 2";
+        write(table + "/1.parquet", "SELECT 1 AS id, {part: {v: " + narrow + "}} AS x");
+        run(create);
+        write(table + "/2.parquet", "SELECT 2 AS id, {part: {v: " + wide + "}} AS x");
+        assertFails("42804", () -> run(question));
+        run("DROP FOREIGN TABLE " + table, create);
+        assertThat(cluster.query(0, question)).containsExactly(shown);
     }
 
     @Test
