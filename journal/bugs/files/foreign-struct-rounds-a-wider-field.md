@@ -10,6 +10,8 @@ In short: such a file gets `42804`, and such an Iceberg schema `55000`.
 
 **Fix.** `Structs.roundedField` finds a field whose cast could round. It goes by types, so a wider field is refused even if its values would fit. A cast that can only fail, as of a longer integer, is left to do so.
 
+**Wrong guess.** The first fix checked when the files were listed, which failed the table's other columns too.
+
 **Not changed.** A stored table's struct still casts as the manual says, whatever was loaded into it, and so does a field that a file has as text.
 
 **Test.** `ParquetFolderTest.aLaterFilesWiderFieldIsNotRounded`, and `IcebergVariantsTest`.

@@ -35,11 +35,16 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
                         "%s has column \"%s\" as %s, and the table as %s"
                                 .formatted(url, field.name(), stored, column.type()));
             }
-            // An Iceberg table's schema has been compared already.
-            if (!byFieldId && !column.type().fields().isEmpty()) {
-                refuseRounding(field, column);
-            }
         });
+        return found;
+    }
+
+    /** Also fails if a struct's field would be rounded. An Iceberg table's schema has been compared already. */
+    Optional<Field> findToRead(String wanted, Column column) {
+        Optional<Field> found = find(wanted, column);
+        if (!byFieldId && !column.type().fields().isEmpty()) {
+            found.ifPresent(field -> refuseRounding(field, column));
+        }
         return found;
     }
 

@@ -76,7 +76,9 @@ final class GroupReading {
                         ordinal,
                         new ColumnRead(
                                 column,
-                                source.fields().find(names.get(ordinal), column).orElse(null),
+                                source.fields()
+                                        .findToRead(names.get(ordinal), column)
+                                        .orElse(null),
                                 source.constants().get(ordinal)));
             }
         }

@@ -366,6 +366,7 @@ class ParquetFolderTest {
         run(create);
         write(table + "/2.parquet", "SELECT 2 AS id, {part: {v: " + wide + "}} AS x");
         assertFails("42804", () -> run(question));
+        assertThat(cluster.query(0, "SELECT sum(id) FROM " + table)).containsExactly("3");
         run("DROP FOREIGN TABLE " + table, create);
         assertThat(cluster.query(0, question)).containsExactly(shown);
     }
