@@ -28,6 +28,9 @@ They are in `TextTypes`.
 ## How it was checked
 `RandomTexts` draws queries, half of them with parameters, and PostgreSQL 15 answers them too. Of its first 30,000 under the new rules, four distinct ones differed: `unnest` lost a cast's mark, and a parameter in `IN (SELECT ...)` was typed in the wrong order. The next 20,000 found [an older wrong answer](../../bugs/sql/scan-compares-a-bpchar-with-its-spaces.md).
 
+## A wrong guess
+That an old `VARCHAR(n)` column could be given the mark as it is decoded. The log has digests of tables' bytes, so a folder of 2751fc384 then replayed to another result, which `OldFolderTest` showed. `Column.declaredType` adds the mark only where a query or the catalog reads the column.
+
 ## Cost
 The mark is stored as a precision of one, which earlier builds ignore. The catalog must show it, or a dump would lose it. A plain `VARCHAR` column of an earlier release stays the `TEXT` that its catalog showed.
 A mix of a `CHAR(n)` and a constant of `n` characters is now a `BPCHAR`, as in PostgreSQL, and so is trimmed row by row.

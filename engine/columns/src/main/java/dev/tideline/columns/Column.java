@@ -14,13 +14,13 @@ public record Column(String name, Type type, boolean nullable, int longest) {
     /** Those of a time that declares none. */
     public static final int ALL_FRACTION_DIGITS = 6;
 
-    public Column {
-        // Earlier builds stored a VARCHAR(n) as a TEXT with a limit.
-        type = longest > 0 && Type.TEXT.equals(type) ? Type.VARCHAR : type;
-    }
-
     public Column(String name, Type type, boolean nullable) {
         this(name, type, nullable, 0);
+    }
+
+    /** Earlier builds stored a VARCHAR(n) as a TEXT with a limit. It must stay stored so, since the log has digests of tables' bytes. */
+    public Type declaredType() {
+        return longest > 0 && type.equals(Type.TEXT) ? Type.VARCHAR : type;
     }
 
     /** A record cannot be read back, and a REGCLASS would keep a name that may change. */

@@ -43,7 +43,7 @@ record KeptMeanings(ColumnChanges columns, Table before, Table after) {
         List<String> pieces = new ArrayList<>(check.pieces());
         for (int at = 0; at < moved.size(); at++) {
             // PostgreSQL has no operators for VARCHAR, and so keeps a cast at each use of one.
-            if (before.column(check.columns().get(at)).type().isVarchar()
+            if (before.column(check.columns().get(at)).declaredType().isVarchar()
                     && !after.column(moved.get(at)).type().equals(Type.TEXT)) {
                 pieces.set(at + 1, followedBy(castTo(Type.TEXT), pieces.get(at + 1)));
             }

@@ -99,7 +99,7 @@ final class CatalogTypes {
                     column.type().postgres(),
                     column.type().isArray() ? column.type().element().postgres().oid() : 0);
         }
-        return of(column.type().declaredAs().oid());
+        return of(column.declaredType().declaredAs().oid());
     }
 
     /** A struct's is a hash of its fields, by which format_type finds them again. */

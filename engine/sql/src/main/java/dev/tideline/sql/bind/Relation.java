@@ -53,7 +53,7 @@ record Relation(
     static Relation of(Binding binding, Plan plan) {
         List<Reference> variables = new ArrayList<>();
         for (Column column : plan.columns()) {
-            variables.add(new Reference(binding.freshNumber(), column.type()));
+            variables.add(new Reference(binding.freshNumber(), column.declaredType()));
         }
         return new Relation(binding, plan, variables, List.of(), false);
     }
