@@ -13,6 +13,8 @@ In short: a drain ended because no node complained. It now ends only when the fi
 **Fix.** That rule is deleted, with each disk's `last-loss` note. The leader replays the voters' record of the window, which names every file that a kept version lists, and asks all nodes which of those they hold (`PastCensus`).
 The drain ends once each has been found on three nodes that stay. If no node that is up has a part of the record, it waits too, since the leaver may have that.
 
+On seven real nodes the leaver stayed `draining` beside two old disks, and was drained beside two whole ones.
+
 **A wrong guess.** That a replay of the window costs too much. It is needed only while an empty leaver is down, and goes one file of the record at a time, so the leader holds only that file's names.
 
 **Cost.** One replay of the window on the leader, begun again by a new leader, with the memory of one `AS OF`. A file that was lost for other reasons holds up a dead node's drain until it leaves the window.
