@@ -3,6 +3,7 @@ package dev.tideline.catalog;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static dev.tideline.catalog.CatalogCluster.votersBut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
@@ -67,6 +68,7 @@ class CutFromLeaderTest {
             receipts.execute(isOver::join);
             cluster.create(5, "first");
             isOver.complete(null);
+            assumeTrue(cluster.leader(5) == leader, "Another leader needs no way round.");
             assertThat(Internals.get(proposals, "detour", "relay")).isNotEqualTo(-1);
         }
     }

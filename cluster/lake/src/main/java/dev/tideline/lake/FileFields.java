@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.files.Structs;
 import dev.tideline.files.parquet.ParquetFile;
 import dev.tideline.files.parquet.ParquetFile.Field;
 import dev.tideline.files.parquet.ParquetStatistics;
@@ -36,6 +37,26 @@ record FileFields(String url, ParquetFile file, List<Field> fields, boolean byFi
             }
         });
         return found;
+    }
+
+    /** Also fails if a struct's field would be rounded. An Iceberg table's schema has been compared already. */
+    Optional<Field> findToRead(String wanted, Column column) {
+        Optional<Field> found = find(wanted, column);
+        if (!byFieldId && !column.type().fields().isEmpty()) {
+            found.ifPresent(field -> refuseRounding(field, column));
+        }
+        return found;
+    }
+
+    private void refuseRounding(Field field, Column column) {
+        Structs.roundedField(column.type(), ParquetFile.reading(url, () -> ParquetTypes.withFields(field)))
+                .filter(_ -> !hasOnlyNulls(field))
+                .ifPresent(member -> {
+                    throw new SqlException(
+                            SqlState.TYPE_MISMATCH,
+                            "%s has the field %s, which the table's column \"%s\" would round. Create the foreign table again."
+                                    .formatted(url, member, column.name()));
+                });
     }
 
     boolean hasOnlyNulls(Field field) {
