@@ -99,3 +99,26 @@ SELECT * FROM mixed_pads
 ALTER TABLE pads ALTER c TYPE char(5)
 SELECT id, c FROM pads WHERE c = 'a'
 DROP TABLE pads, mixed_pads
+CREATE TABLE pad_codes (code char(4))
+CREATE TABLE pad_orders (v varchar(8), t text, w text, c char(3), CHECK (c = v), CHECK (c <> w))
+INSERT INTO pad_codes VALUES ('ab')
+INSERT INTO pad_orders VALUES ('ab  ', 'ab  ', 'ab ', 'ab')
+CREATE FUNCTION pad_rows(x text) RETURNS TABLE (y varchar) LANGUAGE sql AS 'SELECT x'
+SELECT code = x, code = y FROM pad_codes, pad_orders, LATERAL (SELECT t::varchar x, v::text y) l
+SELECT code = x, code = y FROM pad_codes, (SELECT DISTINCT v x, v::text y FROM pad_orders) q
+SELECT code = x, code = y FROM pad_codes, (SELECT t x, t::varchar y FROM pad_orders GROUP BY 1, 2) q
+SELECT code = y FROM pad_codes, pad_orders, pad_rows(t)
+SELECT count(*) FROM pad_orders o WHERE EXISTS (SELECT 1 FROM pad_codes WHERE code IN (o.t, 'zz'))
+SELECT count(*) FROM pad_codes p WHERE EXISTS (SELECT 1 FROM pad_orders WHERE v IN (p.code, 'zz'))
+SELECT code IN ((SELECT t FROM pad_orders), 'zz'), CASE 'ab ' WHEN code THEN 1 ELSE 0 END FROM pad_codes
+SELECT string_agg(t, ', '::bpchar) FROM pad_orders, generate_series(1, 2)
+CREATE VIEW pad_matches AS SELECT c FROM pad_orders WHERE c = v
+ALTER TABLE pad_orders ALTER v TYPE text
+DROP VIEW pad_matches
+ALTER TABLE pad_orders ALTER v TYPE text, ALTER t TYPE varchar, ALTER w TYPE varchar
+UPDATE pad_orders SET c = c
+SELECT pg_typeof(t), c = t, pg_typeof(v), c = v FROM pad_orders
+ALTER TABLE pad_orders ALTER t TYPE text
+SELECT pg_typeof(t), c = t FROM pad_orders
+DROP FUNCTION pad_rows
+DROP TABLE pad_codes, pad_orders

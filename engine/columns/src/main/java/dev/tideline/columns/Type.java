@@ -317,6 +317,11 @@ public abstract sealed class Type
         return false;
     }
 
+    /** Whether just one of the two is a VARCHAR, or an array of them. */
+    public final boolean isMarkedUnlike(Type other) {
+        return element().isVarchar() != other.element().isVarchar();
+    }
+
     public final boolean isArray() {
         return kind == Kind.ARRAY;
     }

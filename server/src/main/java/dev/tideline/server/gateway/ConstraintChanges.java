@@ -173,7 +173,7 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
         return new Namespace.Default(check.text(table, QuotingFunctions::delimited), Zone.ofSaved(check.timeZone()));
     }
 
-    private TableChecks.Condition bind(Constraint.Check check, Table table) {
+    TableChecks.Condition bind(Constraint.Check check, Table table) {
         return new TableChecks.Condition(
                 check.name(),
                 Conditions.not(planner.conditionOf(

@@ -42,10 +42,13 @@ record KeptMeanings(ColumnChanges columns, Table before, Table after) {
                 .toList();
         List<String> pieces = new ArrayList<>(check.pieces());
         for (int at = 0; at < moved.size(); at++) {
+            Type old = before.column(check.columns().get(at)).declaredType();
+            Type now = after.column(moved.get(at)).declaredType();
             // PostgreSQL has no operators for VARCHAR, and so keeps a cast at each use of one.
-            if (before.column(check.columns().get(at)).declaredType().isVarchar()
-                    && !after.column(moved.get(at)).type().equals(Type.TEXT)) {
+            if (old.isVarchar() && !now.equals(Type.TEXT)) {
                 pieces.set(at + 1, followedBy(castTo(Type.TEXT), pieces.get(at + 1)));
+            } else if (old.equals(Type.TEXT) && now.equals(Type.TEXT) && old.isMarkedUnlike(now)) {
+                pieces.set(at + 1, followedBy(castTo(old), pieces.get(at + 1)));
             }
         }
         // A constant that its new type cannot read hides those after it, until it has its cast. Each round casts one or
@@ -102,7 +105,7 @@ record KeptMeanings(ColumnChanges columns, Table before, Table after) {
     }
 
     private static String castTo(Type type) {
-        PostgresType element = type.element().postgres();
+        PostgresType element = type.element().declaredAs();
         // A bare "character" would have one.
         boolean goesByShortName =
                 type.element().kind() == Type.Kind.BPCHAR || type.element().kind() == Type.Kind.ENUM;

@@ -55,9 +55,11 @@ import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.SessionZone;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -319,7 +321,17 @@ final class ExpressionBinder {
 
     private Expression in(List<TypedExpression> row, List<ExpressionNode> candidates) {
         if (row.size() == 1) {
-            return Conditions.in(row.getFirst(), all(candidates), scope.binding()::fold);
+            List<TypedExpression> members = new ArrayList<>();
+            Set<TypedExpression> fromElsewhere = new HashSet<>();
+            for (ExpressionNode candidate : candidates) {
+                int reads = scope.block().reads();
+                boolean isNew = scope.block().alreadyBound(candidate).isEmpty();
+                members.add(bind(candidate));
+                if (isNew && scope.block().reads() == reads) {
+                    fromElsewhere.add(members.getLast());
+                }
+            }
+            return Conditions.in(row.getFirst(), members, fromElsewhere, scope.binding()::fold);
         }
         return Conditions.or(candidates.stream()
                 .map(member -> RowComparison.of(ComparisonOperator.EQUAL, row, row(member)))
@@ -358,9 +370,16 @@ final class ExpressionBinder {
         if (operand.isEmpty()) {
             return Coercions.condition(bind(tests.getFirst()), "CASE/WHEN");
         }
-        return tests.size() == 1
-                ? RowComparison.of(ComparisonOperator.EQUAL, operand, row(tests.getFirst()))
-                : in(operand, tests);
+        if (tests.size() > 1) {
+            return in(operand, tests);
+        }
+        List<TypedExpression> tested = row(tests.getFirst());
+        // PostgreSQL makes a TEXT of an operand that has no type, so its last spaces count.
+        boolean meetsChar = operand.size() == 1 && tested.getFirst().is(Type.Kind.BPCHAR);
+        return RowComparison.of(
+                ComparisonOperator.EQUAL,
+                meetsChar ? List.of(TypedExpression.of(operand.getFirst().value())) : operand,
+                tested);
     }
 
     private List<TypedExpression> row(ExpressionNode node) {

@@ -145,10 +145,7 @@ record Relation(
         List<Expression> results = new ArrayList<>();
         for (Expression expression : tied.values) {
             if (expression instanceof Reference || added.containsKey(expression)) {
-                results.add(
-                        expression instanceof Reference
-                                ? expression
-                                : Coercions.cast(added.get(expression), expression.type()));
+                results.add(expression instanceof Reference ? expression : added.get(expression));
                 continue;
             }
             ArrayTerms.refuseLowerBound(TypedExpression.of(expression));
@@ -164,6 +161,9 @@ record Relation(
 
             added.put(expression, all.getLast());
             results.add(all.getLast());
+        }
+        for (int at = 0; at < results.size(); at++) {
+            results.set(at, Coercions.markedAs(results.get(at), expressions.get(at)));
         }
         Plan computed = added.isEmpty() ? input.plan : new Plan.Project(input.plan, definitions, columns);
         return new With(new Relation(binding, computed, all, input.correlations, false, order), results);

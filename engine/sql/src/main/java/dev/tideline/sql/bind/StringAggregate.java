@@ -30,16 +30,12 @@ final class StringAggregate {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "string_agg takes a text and a delimiter");
         }
         ExpressionBinder binder = new ExpressionBinder(scope);
-        Expression given = binder.term(operands.get(0)).value();
-        Expression text =
-                given.type().kind() == Type.Kind.BPCHAR || given.type().isVarchar()
-                        ? Coercions.cast(given, Type.TEXT)
-                        : given;
+        Expression text = asText(binder.term(operands.get(0)).value());
         TypedExpression between = binder.term(operands.get(1));
         Expression delimiter = between instanceof TypedExpression.Untyped untyped
                         && text.type().equals(Type.BYTEA)
                 ? untyped.as(Type.BYTEA)
-                : between.value();
+                : asText(between.value());
         if (!List.of(Type.TEXT, Type.BYTEA).contains(text.type())
                 || !delimiter.type().equals(text.type())) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "string_agg takes texts. An explicit cast may help.");
@@ -50,6 +46,12 @@ final class StringAggregate {
                 text,
                 new Call(Function.COALESCE, List.of(delimiter, new Literal("", text.type())), text.type()),
                 order);
+    }
+
+    private static Expression asText(Expression given) {
+        return given.type().kind() == Type.Kind.BPCHAR || given.type().isVarchar()
+                ? Coercions.cast(given, Type.TEXT)
+                : given;
     }
 
     /** A text that sorts as the rows of a call must. As in PostgreSQL, DISTINCT sorts by its arguments. */

@@ -28,9 +28,7 @@ public final class Coercions {
 
     public static Expression cast(Expression expression, Type type) {
         if (expression.type().equals(type)) {
-            return expression.type().element().isVarchar() == type.element().isVarchar()
-                    ? expression
-                    : relabelled(expression, type);
+            return expression.type().isMarkedUnlike(type) ? relabelled(expression, type) : expression;
         }
         boolean isNull = expression instanceof Literal literal && literal.value() == null;
         if (isNull) {
@@ -42,6 +40,11 @@ public final class Coercions {
                                 || expression.type().element().equals(Type.TIMESTAMPTZ)
                         ? Moments.inSession().cast(expression, type)
                         : new Call(Function.CAST, List.of(expression), type));
+    }
+
+    /** For a value that stands in for another. Equal expressions share one, though only one of them may be a VARCHAR. */
+    public static Expression markedAs(Expression standIn, Expression original) {
+        return standIn.type().equals(original.type()) ? cast(standIn, original.type()) : standIn;
     }
 
     /** Between TEXT and VARCHAR no value changes, so the result equals the expression. */

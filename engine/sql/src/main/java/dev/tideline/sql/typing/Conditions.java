@@ -9,6 +9,8 @@ import dev.tideline.plan.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,15 +35,23 @@ public final class Conditions {
                 Type.BOOLEAN);
     }
 
-    /** IN, with a list. As in PostgreSQL, two or more constant texts first get one type, in which the value has a say. */
-    public static Expression in(TypedExpression value, List<TypedExpression> list, UnaryOperator<Expression> folder) {
+    /**
+     * IN, with a list. As in PostgreSQL, two or more constant texts first get one type, in which the value has a say.
+     *
+     * @param fromElsewhere the members that name no column of this query, which count as constants for that
+     */
+    public static Expression in(
+            TypedExpression value,
+            List<TypedExpression> list,
+            Set<TypedExpression> fromElsewhere,
+            UnaryOperator<Expression> folder) {
+        Predicate<TypedExpression> isFixed = member -> isConstant(member) || fromElsewhere.contains(member);
         List<TypedExpression> terms =
                 Stream.concat(Stream.of(value), list.stream()).toList();
         if (TextTypes.compared(terms).isEmpty()) {
             return equalsAny(value, list, folder);
         }
-        List<TypedExpression> constants =
-                list.stream().filter(Conditions::isConstant).toList();
+        List<TypedExpression> constants = list.stream().filter(isFixed).toList();
         List<Expression> tests = new ArrayList<>();
         if (constants.size() > 1) {
             List<TypedExpression> alike =
@@ -56,7 +66,7 @@ public final class Conditions {
             tests.add(equalsAny(value, alike, folder));
         }
         list.stream()
-                .filter(member -> constants.size() < 2 || !isConstant(member))
+                .filter(member -> constants.size() < 2 || !isFixed.test(member))
                 .forEach(member -> tests.add(compare(Function.EQUAL, value, member)));
         return or(tests);
     }

@@ -125,6 +125,15 @@ class ConstantsTest {
     }
 
     @Test
+    @KnownIssue(name = "char-comparisons-differ-in-subqueries", failsWith = "beside a CHAR")
+    void aVarcharAndItsCastAreToldApartInAggregates() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT 'a'::char(2) = ANY (array_agg(v)), 'a'::char(2) = ANY (array_agg(v::text)),
+                    'a'::char(2) = lag(min(v)::varchar, 0) OVER (), 'a'::char(2) = lag(min(v), 0) OVER ()
+                FROM (VALUES ('a '::varchar), ('b')) given (v)""")).as("beside a CHAR").containsExactly("t|f|t|f");
+    }
+
+    @Test
     void aVarcharIsNoTextAfterADumpEither() throws Exception {
         CLUSTER.execute(
                 0,
