@@ -18,6 +18,6 @@ In short: each consumer could hold a 256th of the heap several times over, and n
 **Fix.** The client asks a pool for room as soon as it has read an answer's length. With no turn free, the reader closes its consumer and waits in line. A turn lasts until others wait, and then until the reader has caught up, has met a bad message, or has had five seconds. It ends with the consumer, since nothing says when the client lets go of an answer.
 The turns add up to an eighth of the heap, with one place for each broker. A poll is now bounded by the reader's share too.
 
-**Cost.** None while a node has 32 busy readers of one broker, or fewer. Beyond that, each turn costs two new connections. A reader whose commit waits for a lock keeps its turn.
+**Cost.** None while a node has 32 busy readers of one broker, or fewer. Beyond that, each turn costs three new connections.
 
 **Test.** `ManySourcesTest`.

@@ -34,13 +34,20 @@ public final class FetchTurn {
         return taken > 0 && FREE.hasQueuedThreads();
     }
 
-    /** Call while there is no consumer. It waits in line, if the last one was refused an answer. */
-    public void awaitIfNeeded() {
-        if (isNeeded) {
-            FREE.acquireUninterruptibly(brokers);
-            taken = brokers;
-            isNeeded = false;
-        }
+    public boolean isHeld() {
+        return taken > 0;
+    }
+
+    /** Whether the last consumer was refused an answer. */
+    public boolean isNeeded() {
+        return isNeeded;
+    }
+
+    /** Call while there is no consumer. */
+    public void await() {
+        FREE.acquireUninterruptibly(brokers);
+        taken = brokers;
+        isNeeded = false;
     }
 
     /** Call once the consumer is closed. */

@@ -23,6 +23,7 @@ import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Session;
 import dev.tideline.server.session.UnattendedClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Saves messages and their offsets in one ordinary transaction of the source's owner, and finds out which are bad. For one thread. */
@@ -44,16 +46,23 @@ final class MessageSaver {
     private final KafkaSource source;
     private final SourceDefinition definition;
     private final BooleanSupplier isStopped;
+    private final Supplier<Duration> lockTimeout;
     private final boolean readsJson;
     private final boolean readsKeyOrWhole;
     private final JsonMembers members;
 
-    MessageSaver(Catalog catalog, Database database, KafkaSource source, BooleanSupplier isStopped) {
+    MessageSaver(
+            Catalog catalog,
+            Database database,
+            KafkaSource source,
+            BooleanSupplier isStopped,
+            Supplier<Duration> lockTimeout) {
         this.catalog = catalog;
         this.database = database;
         this.source = source;
         this.definition = source.definition();
         this.isStopped = isStopped;
+        this.lockTimeout = lockTimeout;
         List<MessageTarget.Origin> origins = definition.targets().stream()
                 .flatMap(target -> target.fields().stream())
                 .map(MessageTarget.Field::origin)
@@ -220,7 +229,7 @@ final class MessageSaver {
                         "statement_timeout",
                         "0",
                         "lock_timeout",
-                        "0",
+                        Long.toString(lockTimeout.get().toMillis()),
                         "default_transaction_isolation",
                         "read committed",
                         "default_transaction_read_only",

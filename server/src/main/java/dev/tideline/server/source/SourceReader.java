@@ -77,7 +77,8 @@ final class SourceReader {
         this.connection = connection;
         this.reader = reader;
         this.readersOnNode = readersOnNode;
-        this.saver = new MessageSaver(catalog, database, source, () -> isStopped);
+        this.saver = new MessageSaver(
+                catalog, database, source, () -> isStopped, () -> turn.isHeld() ? LONGEST_TURN : Duration.ZERO);
         this.thread = Thread.ofPlatform()
                 .name("source-" + source.id() + "-" + reader)
                 .daemon()
@@ -138,10 +139,9 @@ final class SourceReader {
     }
 
     private void readInTurn() throws IOException {
-        isInLine = true;
-        turn.awaitIfNeeded();
-        beatNanos = System.nanoTime();
-        isInLine = false;
+        if (turn.isNeeded()) {
+            awaitTurn();
+        }
         try {
             if (!isStopped) {
                 read();
@@ -151,13 +151,35 @@ final class SourceReader {
         }
     }
 
+    private void awaitTurn() {
+        // So that its lag shows what it waits to fetch.
+        try (TopicClient topic = new TopicClient(connection, source.definition().topic(), clientId())) {
+            topic.latest().positions().forEach((partition, end) -> {
+                if (isOwn(partition)) {
+                    ends.put(partition, end.offset());
+                }
+            });
+        } catch (SqlException failure) {
+            // The partitions whose leaders do answer must still have their turn.
+            tell(failure);
+        }
+        isInLine = true;
+        turn.await();
+        beatNanos = System.nanoTime();
+        isInLine = false;
+    }
+
+    private String clientId() {
+        return "tideline-source-" + source.id();
+    }
+
     /** Until it is stopped, or gives up its turn. */
     private void read() throws IOException {
         CatalogState state = catalog.read();
         TopicOffsets saved = state.sources().source(source.id()).offsets();
         String name = source.definition().topic();
         connection.require(state.directory().permissionsOf(source.owner()), name);
-        try (TopicClient topic = new TopicClient(connection, name, "tideline-source-" + source.id(), turn)) {
+        try (TopicClient topic = new TopicClient(connection, name, clientId(), turn)) {
             topic.requireAll(saved, this::isOwn);
             topic.follow(saved, this::isOwn);
             PendingMessages pending = new PendingMessages(saved);
@@ -215,7 +237,7 @@ final class SourceReader {
     private boolean saveAll(PendingMessages pending, TopicClient topic) throws IOException {
         while (!pending.isEmpty() && !isStopped) {
             beatNanos = System.nanoTime();
-            Optional<SqlException> bad = saver.saveSome(pending, PendingMessages.maxBytes(sharers()));
+            Optional<SqlException> bad = saveSome(pending);
             conflicts = 0;
             if (bad.isPresent()) {
                 askLeaders(topic);
@@ -227,6 +249,22 @@ final class SourceReader {
             }
         }
         return true;
+    }
+
+    /** It waits for a lock for as long as it takes, unless others want its turn. */
+    private Optional<SqlException> saveSome(PendingMessages pending) throws IOException {
+        while (true) {
+            try {
+                return saver.saveSome(pending, PendingMessages.maxBytes(sharers()));
+            } catch (SqlException failure) {
+                if (failure.state() != SqlState.LOCK_NOT_AVAILABLE) {
+                    throw failure;
+                }
+                if (turn.isWantedByOthers() || isStopped) {
+                    throw new SqlException(SqlState.UNREACHABLE, "A commit waits for a lock on a table.", failure);
+                }
+            }
+        }
     }
 
     private boolean hasCaughtUp(PendingMessages pending) {

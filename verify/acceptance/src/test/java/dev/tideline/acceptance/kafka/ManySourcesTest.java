@@ -3,15 +3,63 @@ package dev.tideline.acceptance.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.broker.TopicWriter;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** One small node with more sources than it has room for the answers of. */
 class ManySourcesTest {
     private static final int SOURCES = 160;
+    private static final int LOCKED_SOURCES = 36;
     private static final int PARTITIONS = 4;
     private static final int MESSAGES = 400;
+
+    @Test
+    @Timeout(600)
+    void thoseThatWaitForALockLetAnotherFetch() throws Exception {
+        try (SourceRig rig = new SourceRig(1, 1, (_, _) -> Map.of());
+                Connection holder = rig.cluster.connect(0);
+                Statement block = holder.createStatement()) {
+            String large = "{'id': 1, 'note': '%s'}".formatted("x".repeat(100_000));
+            rig.brokers.createTopic("hers", 1);
+            rig.brokers.createTopic("his", 1);
+            rig.run("CREATE TABLE hers (id INT)", "CREATE TABLE his (id INT)");
+            rig.run("CREATE SOURCE his FROM CONNECTION kafka TOPIC 'his' INTO his");
+            for (int source = 0; source < LOCKED_SOURCES; source++) {
+                rig.run("CREATE SOURCE s%d FROM CONNECTION kafka TOPIC 'hers' INTO hers".formatted(source));
+            }
+            rig.await("SELECT DISTINCT state FROM system.sources", "running");
+            block.execute("BEGIN; LOCK hers");
+
+            rig.send("hers", large);
+            awaitIn(
+                    block,
+                    "SELECT count(*) = %d FROM system.sources WHERE lag > 0 OR source_name = 'his'"
+                            .formatted(LOCKED_SOURCES + 1));
+            rig.send("his", large);
+            awaitIn(block, "SELECT count(*) = 1 FROM his");
+
+            block.execute("COMMIT");
+            rig.await("SELECT count(*) FROM hers", Integer.toString(LOCKED_SOURCES));
+        }
+    }
+
+    /** In the block, since an idle one's lock would lapse. */
+    private static void awaitIn(Statement block, String condition) throws SQLException, InterruptedException {
+        while (true) {
+            try (ResultSet answer = block.executeQuery(condition)) {
+                if (answer.next() && answer.getBoolean(1)) {
+                    return;
+                }
+            }
+            Thread.sleep(100);
+        }
+    }
 
     @Test
     void allCatchUpWithABacklog() throws Exception {
