@@ -185,7 +185,9 @@ final class StatementSnapshot implements AutoCloseable {
     }
 
     private void noteRead(CatalogObject relation) {
-        if (heedsLocks && !settings.locks().mayRead(relation.id(), committed())) {
+        if (!heedsLocks) {
+            settings.locks().noteRead(relation.id(), stateAtHand());
+        } else if (!settings.locks().tryToRead(relation.id(), committed())) {
             throw new LockedSource(relation.id());
         }
     }

@@ -62,6 +62,10 @@ public final class SessionLocks {
     private final long session = ThreadLocalRandom.current().nextLong();
     private final List<Hold> holds = new ArrayList<>();
     private final Map<Long, OpenWrite> writes = new HashMap<>();
+
+    /** The tables that the transaction has read while nobody had them locked, each with its number among the holds. */
+    private final Map<Long, Long> reads = new HashMap<>();
+
     private final IntSupplier pid;
     private final Supplier<Duration> timeout;
     private @Nullable NodeLocks node;
@@ -172,9 +176,24 @@ public final class SessionLocks {
         var _ = awaitRelease(Set.of(table), sinceNanos);
     }
 
-    /** Whether a write may read the table in this snapshot. If not, it must {@link #awaitSource}, and take another. */
-    public boolean mayRead(long table, CatalogState snapshot) {
-        return snapshot.locks().stream().noneMatch(lock -> lock.session() != session && lock.stopsReadsOf(table));
+    /**
+     * Whether a write may read the table in this snapshot. If not, it must {@link #awaitSource}, and take another. It passes a lock
+     * that came after its transaction had used the table, since in PostgreSQL that lock would be the one to wait.
+     */
+    public boolean tryToRead(long table, CatalogState snapshot) {
+        if (reads.containsKey(table) || writes.containsKey(table)) {
+            return true;
+        }
+        if (snapshot.locks().stream().anyMatch(lock -> lock.session() != session && lock.stopsReadsOf(table))) {
+            return false;
+        }
+        reads.put(table, taken++);
+        return true;
+    }
+
+    /** For a statement that no lock holds up, such as a query. */
+    public void noteRead(long table, CatalogState snapshot) {
+        var _ = isInBlock && tryToRead(table, snapshot);
     }
 
     /** For a statement that has done nothing yet. It keeps its place, so that its next snapshot has no later lock on the table. */
@@ -221,6 +240,7 @@ public final class SessionLocks {
     /** For a transaction that starts afresh. */
     public void forgetWrites() {
         writes.clear();
+        reads.clear();
         writesWhatItRead = false;
         statementReads = false;
     }
@@ -257,6 +277,7 @@ public final class SessionLocks {
         long first = taken;
         return () -> {
             writes.values().removeIf(write -> write.number() >= first);
+            reads.values().removeIf(number -> number >= first);
             releaseIf(hold -> hold.endsWithTransaction() && hold.number() >= first);
         };
     }

@@ -182,6 +182,27 @@ class WriteDoorTest {
     }
 
     @Test
+    void aBlockPassesALockOnATableThatItHadUsedBefore() throws Exception {
+        String copy = "INSERT INTO drains TABLE springs";
+        ok(one, "CREATE TABLE springs AS SELECT 1 AS n; CREATE TABLE drains (n int)");
+        for (String use : List.of(copy, "TABLE springs", "INSERT INTO springs VALUES (2)")) {
+            ok(one, "BEGIN; DELETE FROM drains; " + use);
+            other.post('Q', "BEGIN; LOCK springs, drains; COMMIT\0");
+            awaitAWaiter();
+            ok(one, copy + "; COMMIT");
+            assertThat(other.awaitReady()).as(use).doesNotContain("error");
+        }
+
+        // None of these would have held the lock up in PostgreSQL.
+        ok(one, "BEGIN; TABLE springs; COMMIT; BEGIN; SAVEPOINT s; TABLE springs; ROLLBACK TO s");
+        ok(other, "BEGIN; LOCK springs; DELETE FROM springs");
+        one.post('Q', "TABLE springs; " + copy + "; COMMIT\0");
+        awaitAWaiter();
+        ok(other, "COMMIT");
+        assertThat(one.awaitReady()).endsWith("INSERT 0 0, COMMIT, I");
+    }
+
+    @Test
     void locksThatFollowEachOtherLetALoneWriteIn() throws Exception {
         String insert = "INSERT INTO turns VALUES (1)";
         ok(one, "CREATE TABLE turns (n int)");
