@@ -15,13 +15,13 @@ Generated: see [the journal](../README.md).
 - [COMMIT did not ask which policies apply](access/commit-does-not-ask-which-policies-apply.md): A commit checked privileges and the texts of policies, but not what makes a policy apply.
 - [Converting a column opened a policy that reads it](access/converting-a-column-opens-a-policy-that-reads-it.md): a subquery lost its column, and the name went to the outer table's.
 - [A costly verifier starved a node](access/costly-verifier-starves-a-node.md)
-- [A crash loses the last audit entries](access/crash-loses-the-last-audit-entries.md) (**open**): a killed process now loses about 20 ms of them, but a power cut or a lost disk still loses five seconds.
+- [A crash loses the last audit entries](access/crash-loses-the-last-audit-entries.md) (**open**): no entry is recorded twice, and a crash or a power cut loses about 20 ms of them. A lost disk still loses five seconds.
 - [`down` lost the last audit entries](access/down-loses-the-last-audit-entries.md): the nodes that stopped last found no three replicas.
 - [A dropped user made an admin](access/dropped-user-comes-back-as-admin.md)
 - [A dropped user's policy was dumped for everyone](access/dropped-users-policy-is-dumped-for-everyone.md): an unknown id was listed as OID zero, which means PUBLIC.
 - [Dropping a moved table opened its past](access/dropping-a-moved-table-opens-its-past.md)
 - [A dump forgot default privileges](access/dump-forgets-default-privileges.md): `pg_default_acl` was empty.
-- [A dump gives up a join that reads both a neighbour and an outer name](access/dump-gives-up-a-join-with-outer-and-lateral-names.md) (**open**): such a view does not restore, and such a policy lets no row through.
+- [A dump gives up a join that reads both a neighbour and an outer name](access/dump-gives-up-a-join-with-outer-and-lateral-names.md) (**open**): mended, unless the join's columns are also read by place, and the outer column has no qualifier that is free.
 - [A dump let writers create in public again](access/dump-lets-writers-create-in-public-again.md): pg_dump revokes only what PostgreSQL's `public` begins with.
 - [A dump made a join LATERAL, and changed its view](access/dump-makes-a-join-lateral-and-changes-its-view.md): the subquery that stands for a join is not `LATERAL` if a neighbour would then take one of its names.
 - [Those who left under b35764360 have no groups to keep](access/earlier-leavers-have-no-groups.md) (**no fix**): Their views still fail.
@@ -54,7 +54,7 @@ Generated: see [the journal](../README.md).
 - [A revoked reader still read, through an error](access/revoked-reader-still-reads.md)
 - [Revoked USAGE did not reach an open block](access/revoked-schema-usage-does-not-reach-an-open-block.md)
 - [A revoked user granted itself the right again](access/revoked-user-grants-itself-the-right-again.md)
-- [A session cannot move after a change of password](access/session-cannot-move-after-a-change-of-password.md) (**open**)
+- [A session could not move after a change of password](access/session-cannot-move-after-a-change-of-password.md): it now learns a password that it sets itself. One that it has never seen still ends it with its node, as it must.
 - [SET ROLE to a user named none kept the rights of the login](access/set-role-to-a-user-named-none-keeps-the-logins-rights.md): The name that means no role was not reserved.
 - [A directory server that said nothing kept leavers in](access/silent-directory-server-kept-leavers-in.md)
 - [A small MERGE under two policies got 53200](access/small-merge-under-two-policies-gets-53200.md): each subquery of each check doubled the plan.
@@ -91,6 +91,7 @@ Generated: see [the journal](../README.md).
 - [Enums ran out of OIDs, and their tables could not be loaded](catalog/enums-ran-out-of-oids-and-could-not-be-loaded.md)
 - [One voter's folder from an earlier cluster destroyed the catalog](catalog/folder-of-earlier-cluster-destroys-catalog.md)
 - [Fourteen users can take every lock](catalog/fourteen-users-take-every-lock.md): Each may take half of what is left.
+- [A full catalog refused a drop](catalog/full-catalog-refuses-a-drop.md): what is dropped and kept gets a longer, hidden name, and that counted as growth.
 - [A half-cut leader never stepped down](catalog/half-cut-leader-never-steps-down.md): the one voter that it reached took its requests for a sign of health, and backed no election.
 - [A half-sent commit outlived erasure](catalog/half-sent-commit-outlives-erasure.md)
 - [Large views stopped every voter for good](catalog/large-views-stop-cluster-for-good.md)
@@ -134,7 +135,7 @@ Generated: see [the journal](../README.md).
 - [A change of type dropped the foreign keys that named the column](catalog/type-change-drops-the-foreign-keys-that-name-a-column.md): A foreign key followed a widened column, but not a replaced one.
 - [An upgrade carried out a drop that had been refused](catalog/upgrade-replays-a-refused-drop.md): a rule that was eased let an old entry pass as the log was replayed.
 - [An upgrade took back a committed migration](catalog/upgrade-takes-back-a-committed-migration.md): a new rule refused an old entry as the log was replayed.
-- [A voter halted when it was refused a thread for an election](catalog/voter-halts-when-refused-a-thread.md) (**open**)
+- [A voter halted when it was refused a thread for an election](catalog/voter-halts-when-refused-a-thread.md)
 - [A voter counted as caught up before it had synced](catalog/voter-is-caught-up-before-its-sync.md)
 - [A voter that could not apply an entry sometimes never closed](catalog/voter-never-closes-after-a-bad-entry.md)
 - [A voter of another override stopped the cluster](catalog/voter-of-another-override-stops-the-cluster.md)
@@ -167,8 +168,10 @@ Generated: see [the journal](../README.md).
 - [A dump of stacked materialized views was not restored](clients/dump-of-stacked-materialized-views-is-not-restored.md): a definition could not name a view that had no rows yet.
 - [Execute on a declared cursor lost rows](clients/executing-a-cursor-loses-rows.md)
 - [A failed Parse let the last write run again](clients/failed-parse-lets-the-last-write-run-again.md)
+- [A gateway's first sessions have nowhere to move](clients/first-sessions-have-nowhere-to-move.md): for its first seconds, a gateway named no other node to its clients, so the shell and the proxy could not leave it.
 - [A flipped bit between nodes was answered and saved](clients/flipped-bit-on-a-link-is-saved.md)
 - [A fresh view over a system table was an internal error](clients/fresh-view-over-a-system-table-is-an-internal-error.md)
+- [`FROM NOW` sent a converted table again](clients/from-now-resends-a-converted-table.md): a change of type stores every row anew, and a subscription took those for inserts.
 - [An idle shell lost its node before its second statement](clients/idle-shell-loses-its-node-before-its-second-statement.md)
 - [Idle sockets on the node port stopped writes](clients/idle-sockets-on-node-port-stop-writes.md)
 - [Invalid messages of the extended protocol were accepted](clients/invalid-messages-were-accepted.md)
@@ -200,6 +203,7 @@ Generated: see [the journal](../README.md).
 - [A slow gateway failed a cursor of regtype](clients/slow-gateway-fails-a-cursor-of-regtype.md)
 - [A slow gateway failed a row value in the console](clients/slow-gateway-fails-a-row-value-in-the-console.md)
 - [SQLAlchemy saw no identity column](clients/sqlalchemy-sees-no-identity-column.md): it finds identities through their sequences.
+- [`status` failed on the last release's nodes](clients/status-fails-on-the-last-release.md): it read a new column, and stopped at the error.
 - [`status` hung while a node was frozen](clients/status-hangs-while-a-node-is-frozen.md)
 - [`status` hid voters that could not vote, and `restart` then stopped all writes](clients/status-hides-voters-that-cannot-vote.md)
 - [Stopping a helper failed a slow gateway's writes](clients/stopping-a-helper-fails-a-slow-gateways-writes.md)
@@ -222,6 +226,7 @@ Generated: see [the journal](../README.md).
 - [A query that waited for a lost partition kept other heavy queries waiting](coordination/a-stranded-query-keeps-others-waiting.md)
 - [An old query sent more pings and complaints than rows](coordination/an-old-query-chatters.md)
 - [Broadcast joins on several gateways deadlocked on memory](coordination/broadcast-joins-deadlock-on-memory.md)
+- [A burst of statements stalls nodes that are short of processors](coordination/burst-of-statements-stalls-cold-nodes.md) (**open**): 1,500 times `SELECT 1` hold a bystander up for longer than 1,500 requests for one lock, so what was left of that bug is not about locks.
 - [`CREATE VIEW` starved beside others' drops](coordination/create-view-starves-beside-drops.md)
 - [Workers that were cut off from their peers stalled a shuffle](coordination/cut-links-hang-shuffle.md)
 - [A cut-off relay failed a query for a partition that the gateway reached](coordination/cut-off-relay-fails-a-reachable-partition.md)
@@ -242,8 +247,8 @@ Generated: see [the journal](../README.md).
 - [A real-time thread freezes a slow node](coordination/real-time-thread-freezes-a-slow-node.md): the JVM spins for threads that a real-time one keeps off the core, so no thread of a node runs in real time.
 - [A round of a dozen rows ran a hundred shards](coordination/rounds-ran-empty-shards.md)
 - [A slow gateway slows its own clients](coordination/slow-gateway-slows-its-clients.md) (**open**)
-- [A slow node drops logins under a light load](coordination/slow-node-drops-logins-under-light-load.md) (**open**): a login waits for the last definition, and so for every commit before it.
-- [A slow node never catches up with commits](coordination/slow-node-never-catches-up-with-commits.md) (**open**): lone writes now go to a helper; the network thread still starves, and what must stay on the node still waits.
+- [A slow node drops logins under a light load](coordination/slow-node-drops-logins-under-light-load.md): a login waited for every commit before the last definition; now a neighbour sends the users, and a login that is held up gets an error.
+- [A slow node never catches up with commits](coordination/slow-node-never-catches-up-with-commits.md) (**open**): lone writes and definitions go to a helper, on a thread of their own, and the case holds; what must stay on the node still waits.
 - [A slow voter was never asked for a seat](coordination/slow-voter-is-never-asked-for-a-seat.md)
 - [Starting over began the deadline again](coordination/starting-over-begins-the-deadline-again.md)
 - [Nothing bounded work that was redone without end](coordination/work-that-is-redone-without-end.md)
@@ -260,6 +265,7 @@ Generated: see [the journal](../README.md).
 - [Filters miss printed doubles after `load --create`](files/filters-miss-printed-doubles-after-create.md)
 - [A folder named `metadata` stopped the foreign tables beside it](files/folder-named-metadata-stops-other-foreign-tables.md)
 - [A foreign NUMERIC refused every fraction](files/foreign-numeric-column-refuses-every-fraction.md): it was read as a decimal of scale 0 that must not round.
+- [A foreign table rounded a struct's field that a later file had widened](files/foreign-struct-rounds-a-wider-field.md): such a file gets `42804`, and such an Iceberg schema `55000`.
 - [A foreign table read deleted rows if the log was above its S3 location](files/foreign-table-reads-deleted-rows-above-an-s3-location.md)
 - [A foreign table read the deleted rows of a folder that had become a Delta table](files/foreign-table-reads-deleted-rows-of-a-converted-folder.md)
 - [A foreign table read a Delta table's deleted rows through a link](files/foreign-table-reads-deleted-rows-through-a-link.md)
@@ -290,7 +296,7 @@ Generated: see [the journal](../README.md).
 - [A Parquet instant lost its offset in a text column](files/parquet-instant-loses-its-offset-in-a-text-column.md): it was printed as a local time.
 - [A replaced Parquet file kept giving its old rows](files/parquet-replaced-with-its-old-time-is-stale.md)
 - [Parquet turned a JSON null in an array into NULL](files/parquet-turns-json-null-in-an-array-into-null.md)
-- [A paused COPY left rows beside its successor's, on stores like MinIO](files/paused-copy-leaves-rows-on-minio.md) (**open**): the successor now learns the uploads from a note outside the folder, unless that has been deleted too.
+- [A paused COPY left rows beside its successor's, on stores like MinIO](files/paused-copy-leaves-rows-on-minio.md) (**open**): mended on MinIO, where each file's name now leads back to an upload that can be listed. It is open only for a key that may list no uploads.
 - [A paused COPY removed another's mark](files/paused-copy-removes-anothers-mark.md)
 - [A plain `metadata` folder refuses its neighbours](files/plain-metadata-folder-refuses-its-neighbours.md)
 - [The losers of a race for a folder got the wrong error](files/racing-copy-to-gives-58000.md)
@@ -301,7 +307,8 @@ Generated: see [the journal](../README.md).
 
 ## memory
 - [A broadcast proved large when its query could no longer start over](memory/a-broadcast-that-cannot-start-over.md)
-- [A cursor over a product nearly fills a small heap](memory/a-cursor-over-a-product-nearly-fills-a-small-heap.md) (**open**): on a node of 512 MB and six cores, such a cursor leaves the heap within 10 MB of its alarm.
+- [A crowd of wide upserts got 53200](memory/a-crowd-of-wide-upserts-gets-53200.md): Each statement had its own allowance, and nothing bounded their sum.
+- [A cursor over a product filled a small heap](memory/a-cursor-over-a-product-nearly-fills-a-small-heap.md): One row of a paced product could have millions of pairs, and they were all made at once.
 - [A huge product fills the disks, though its client wants few rows](memory/a-huge-product-fills-the-disks.md)
 - [A slow or dead lender held up a gateway](memory/a-slow-lender-holds-up-a-gateway.md)
 - [A step that spilled stopped streaming, though EXPLAIN said that it streams](memory/a-step-that-spills-stops-streaming.md)
@@ -323,6 +330,7 @@ Generated: see [the journal](../README.md).
 - [A string of a megabyte was refused by an idle node](memory/long-string-is-charged-by-its-words.md): each word and sign inside a string was charged as a token.
 - [Groupings and sorts of long texts got 53200](memory/long-texts-get-53200.md)
 - [One array of millions of elements stopped three nodes](memory/many-elements-stop-three-nodes.md)
+- [Many sources with a backlog halted a node](memory/many-sources-with-a-backlog-halt-nodes.md): each consumer could hold a 256th of the heap several times over, and nothing counted the consumers.
 - [Many stages halted a gateway](memory/many-stages-halt-a-gateway.md)
 - [Nested stars halted a node](memory/nested-stars-halt-a-node.md)
 - [Resident memory kept rising, and passed a node's limit](memory/nodes-outgrow-their-memory.md)
@@ -399,7 +407,8 @@ Generated: see [the journal](../README.md).
 - [`arg_max` of a large `jsonb` failed, and its ties went by text](sql/arg-max-of-a-large-jsonb-fails.md): the key that settles a tie is now made only when there is one.
 - [Calls of arg_max take one row](sql/arg-max-takes-one-row.md)
 - [An array of CHAR(n) took elements that were too long](sql/array-of-char-takes-too-long-elements.md): a write trimmed the elements, and checked no length.
-- [A parameter that is declared a BPCHAR loses its last spaces](sql/bpchar-parameter-loses-its-spaces.md) (**open**): mended for a parameter in binary that has no type, and open for one that the client declares a `bpchar`.
+- [A key on a BPCHAR refuses a value that ends in a space](sql/bpchar-key-refuses-last-spaces.md) (**open**): such a key is allowed again, but a value with last spaces gets `0A000`.
+- [A parameter that was declared a BPCHAR lost its last spaces](sql/bpchar-parameter-loses-its-spaces.md): it is bound as a `BPCHAR`, however it is sent.
 - [CASE ran its subquery once for each WHEN](sql/case-runs-its-subquery-for-each-when.md)
 - [A cast of a constant declared no scale](sql/cast-of-a-constant-declared-no-scale.md)
 - [coalesce shifted a vector's subscripts](sql/coalesce-shifts-a-vectors-subscripts.md)
@@ -461,9 +470,11 @@ Generated: see [the journal](../README.md).
 - [Rare forms of functions and enums differed](sql/rare-forms-of-functions-and-enums-differ.md): four paths each left out one step of the usual one.
 - [A regclass constant in a view is looked up again](sql/regclass-in-a-view-is-looked-up-again.md)
 - [Regular expressions extracted other text](sql/regexp-extracts-other-text.md)
+- [A type's name with a quoted schema was not found](sql/regtype-misses-a-quoted-schema-and-name.md): `to_regtype` now parses a name that has a quote or a dot.
 - [RETURNING gave a longer text than was stored](sql/returning-gives-a-varchar-longer-than-was-stored.md)
 - [ROLLUP merged columns that are alike](sql/rollup-merges-columns-that-are-alike.md)
 - [`round`, `substring` and some Chinese codes differed from PostgreSQL](sql/round-substring-and-chinese-codes-differ.md) (**open**)
+- [A scan compared a BPCHAR with its last spaces](sql/scan-compares-a-bpchar-with-its-spaces.md): `WHERE m = 'a'::char(2)` missed the rows of a `BPCHAR` column that held `'a '`.
 - [A series could not start with a call](sql/series-cannot-start-with-a-call.md)
 - [A series of dates ignored the time zone](sql/series-of-dates-ignores-the-zone.md) (**replaced**)
 - [Statistics skipped the rows on which a condition fails](sql/statistics-skip-a-failing-condition.md)
@@ -489,7 +500,7 @@ Generated: see [the journal](../README.md).
 - [An upgrade lost views that join a subquery to a text](sql/upgrade-loses-views-that-join-a-subquery-to-a-text.md)
 - [An upgrade shifted a view of system.columns](sql/upgrade-shifts-a-view-of-system-columns.md): a view kept a built-in relation's columns by their places.
 - [An upgrade breaks a bare name and a withdrawn default](sql/upgrade-still-breaks-a-bare-name-and-a-withdrawn-default.md)
-- [An upgrade loses some views of vectors](sql/upgrade-still-loses-some-views-of-vectors.md) (**open**)
+- [An upgrade loses some views of vectors](sql/upgrade-still-loses-some-views-of-vectors.md)
 - [An upgrade took a table in a closed schema for dropped](sql/upgrade-takes-a-table-in-a-closed-schema-for-dropped.md)
 - [An upgraded view swapped day and month](sql/upgraded-view-swaps-day-and-month.md): a definition with no saved `DateStyle` was taken to have the usual one.
 - [Some valid SQL was refused as if it were wrong](sql/valid-sql-is-called-wrong.md)
@@ -557,6 +568,7 @@ Generated: see [the journal](../README.md).
 - [`salvage` revived a deleted -0](storage/salvage-revives-a-deleted-minus-zero.md): deleted rows were known by a key's hash, in which 0 and -0 are one.
 - [`salvage` saved NULLs for a purged column](storage/salvage-saves-nulls-for-a-purged-column.md)
 - [Scans get half the rate of several disks, and share no reads when far apart](storage/several-disks-give-half-their-rate.md) (**open**)
+- [A node with a stalled disk did not stop](storage/sigterm-leaves-a-node-running-on-a-stalled-disk.md): its own steps had deadlines, but Java's exit then waited to delete Ratis's lock file.
 - [A silent node kept erased rows on running nodes](storage/silent-gateway-keeps-erased-rows-on-running-nodes.md)
 - [A machine that is switched off keeps files from being deleted](storage/silent-machine-keeps-files.md) (**open**)
 - [Swapped disks made nodes delete every copy](storage/swapped-disks-delete-every-copy.md)
@@ -565,14 +577,16 @@ Generated: see [the journal](../README.md).
 - [Two blocks deleted one row, and a later equal row was lost](storage/two-blocks-delete-one-row-and-a-later-equal-row-is-lost.md)
 - [Two drains at once could leave four nodes up](storage/two-drains-leave-four-nodes-up.md)
 - [Two nodes ran on one folder](storage/two-nodes-share-one-folder.md)
-- [Two old disks end the drain of the last holder](storage/two-old-disks-end-a-drain.md) (**open**): of the nodes that have restarted, only one is taken to have an old disk.
+- [Two old disks ended the drain of the last holder](storage/two-old-disks-end-a-drain.md): a drain ended because no node complained. It now ends only when the files have been found.
 - [Updates kept retention from deleting anything](storage/updates-keep-retention-from-deleting-anything.md)
+- [After an upgrade, a dead node's drain waited for the whole window](storage/upgrade-makes-a-dead-nodes-drain-wait-the-window.md): the rule that caused it has been deleted. No release had it.
 - [A wiped holder ended the drains of the last holders](storage/wiped-holder-ends-the-drains-of-the-last-holders.md): any node that stayed and was up counted as a witness, whatever had become of its disk.
 - [A woken session dropped a permanent index](storage/woken-session-drops-a-permanent-index.md)
 - [A write on two racks stayed in one](storage/write-on-two-racks-stays-in-one.md)
 
 ## testing
-- [A first commit taught no way round](testing/a-first-commit-taught-no-way-round.md): a test took it that one commit always teaches a cut node its detour.
+- [A dead disk's folder was made again](testing/a-dead-disks-folder-was-made-again.md): a test's fault took two steps, and between them the node made a new folder where the old one had been.
+- [A first commit taught no way round](testing/a-first-commit-taught-no-way-round.md): a commit that ended before its receipt taught a cut node no detour; now it notes the last relay that it called.
 - [A hung disk seemed to cost more copies than it had](testing/a-hung-disk-seemed-to-cost-more-copies-than-it-had.md): the test's pipes have no size, so the balancer filled the disk that it had listed.
 - [An early file was taken for a late one](testing/an-early-file-was-taken-for-a-late-one.md): a test listed a disk twice and took the difference for a new table's files, while the balancer moved others there.
 - [Bystanders passed for work that went on after a cancel](testing/bystanders-passed-for-work-that-went-on.md)
@@ -614,8 +628,11 @@ Generated: see [the journal](../README.md).
 - [A load id went to an unrelated write](writes/load-id-goes-to-unrelated-write.md) (**replaced**)
 - [Random histories saved a load twice](writes/load-ids-under-random-histories.md) (**replaced**)
 - [`load` said "Saved 2 rows" and added none](writes/load-says-saved-and-adds-nothing.md)
+- [A lock deadlocked a block that copied twice](writes/lock-deadlocks-a-block-that-copies-twice.md): a block waited for a lock on a table that it had read before that lock was granted.
 - [A lock of two tables and an ordinary block stopped each other](writes/lock-of-two-tables-stalls-on-an-ordinary-block.md): the lock passed one of the block's writes and waited for the other, while the block's commit waited for it.
 - [A lock passed an upsert that was sent without BEGIN](writes/lock-passes-an-upsert-sent-without-begin.md): a listed upsert is blind only while all of it can still be resolved at the commit.
+- [A locked table starved other sources](writes/locked-table-starves-other-sources.md): readers that waited for a lock kept their turns to fetch.
+- [Locks in a row kept a write out for ever](writes/locks-in-a-row-keep-a-write-out.md): a write without a `BEGIN` waited for the table to be free, and had no place in its queue.
 - [A lone setval was not run again](writes/lone-setval-is-not-run-again.md): It never knew that it was its whole transaction.
 - [A message without one table's members was called bad](writes/message-without-its-members-is-called-bad.md): a rule against wrapped messages was applied to each table by itself.
 - [An old load id of a dropped user was saved twice](writes/old-load-id-of-a-dropped-user-is-saved-twice.md)
@@ -668,6 +685,7 @@ Generated: see [the journal](../README.md).
 - [A subscription missed upserts that shared a commit](writes/subscription-misses-upserts-that-share-a-commit.md): a group of transactions wrote only each key's last version.
 - [LOCK TABLE did not wait for an open write](writes/table-lock-does-not-wait-for-an-open-write.md): the catalog knew nothing of writes that were not committed.
 - [A tombstone deleted the row of another key](writes/tombstone-deletes-the-row-of-another-key.md): a fix guessed that a path's last step names the key's member.
+- [A tombstone missed a rounded key](writes/tombstone-misses-a-rounded-key.md): a row's key was rounded to its column, and a message's key was not.
 - [A lone TRUNCATE behind a lock left the holder's rows](writes/truncate-behind-a-lock-leaves-the-holders-rows.md): a write counted as blind unless it said that it read, and `TRUNCATE` did not say so.
 - [Two reloads by TRUNCATE doubled a table](writes/two-reloads-by-truncate-double-a-table.md)
 - [An undropped table drew an identity value again](writes/undropped-table-draws-an-identity-value-again.md): A block's own counter was saved as an ALTER, which a dropped table cannot take.
@@ -679,6 +697,6 @@ Generated: see [the journal](../README.md).
 - [A write is called complete before it is saved (open)](writes/write-is-complete-before-its-sync.md) (**no fix**)
 - [A write was saved long after its client had hung up](writes/write-is-saved-long-after-its-client-hung-up.md): a statement that slept never looked for its client.
 - [A write lost its values when a column was rebuilt](writes/write-loses-its-values-when-a-column-is-rebuilt.md)
-- [A write passes a lock on a table that it only reads](writes/write-passes-a-lock-on-its-source.md) (**open**): Only its target's locks are asked.
+- [A write passes a lock on a table that it only reads](writes/write-passes-a-lock-on-its-source.md): Only its target's locks were asked.
 - [Dropping a renamed column hid the rename from a write](writes/write-to-a-renamed-and-dropped-column-commits-without-its-values.md)
 - [A written NULL became a swapped column's default](writes/written-null-becomes-the-default-of-a-swapped-column.md)

@@ -18,6 +18,7 @@ Generated: see [the journal](../README.md).
 - [A lost leader is replaced at once](catalog/a-lost-leader-is-replaced-at-once.md) (**replaced**): Ratis looks only once in each timeout.
 - [A million segments](catalog/a-million-segments.md): packed pages with summaries, shared between snapshots.
 - [A thousand members](catalog/a-thousand-members.md): one tree for commits, reads and pins, and why busy is not dead.
+- [After a leader's death, or a loss of all power](catalog/after-a-leaders-death-or-a-loss-of-power.md): three waits after an election are cut, by reading and untimed; a restart's long catching up is the log's replay by cold code, and is not mended.
 - [An ALTER expects the whole definition](catalog/an-alter-expects-the-whole-definition.md): A transaction that alters a table carries a digest of all of it, less a short list of what does not count.
 - [Any two bad disks](catalog/any-two-bad-disks.md): why a restart waits for all five voters, and what a former voter must remember.
 - [Bystanders hear once a second](catalog/bystanders-hear-once-a-second.md): a stream's entries go down the tree in batches, since waking a node costs more than applying them; a node that needs them sooner says so.
@@ -59,6 +60,7 @@ Generated: see [the journal](../README.md).
 - [A slow gateway's writes](coordination/a-slow-gateways-writes.md): a helper runs a lone write whole again, and asks leave to commit; plain appends in a block need only the latest definitions.
 - [A slow node stands aside](coordination/a-slow-node-stands-aside.md): it says so, is spared, and passes its writes on; and the oldest query goes first.
 - [A storm of fetches](coordination/a-storm-of-fetches.md): readers that began again for pieces that they already had, and what still grows at the gateway.
+- [A thread for handovers](coordination/a-thread-for-handovers.md): no priority gets a slow node's network thread enough time, so its own clients' messages go round that thread.
 - [Broadcasts go by name](coordination/broadcasts-by-name.md): nodes keep the rows of recent broadcasts, and a gateway that keeps the very same rows sends only their name.
 - [Bundles of splits](coordination/bundles-of-splits.md): where a working day's time goes, one task and one state for several splits, and a split that was counted twice.
 - [A busy relay was taken for a slow one](coordination/busy-relays.md): patience goes by splits, and a race ends when the first relay recovers.
@@ -207,6 +209,7 @@ Generated: see [the journal](../README.md).
 - [Patterns, signals and made tables](sql/patterns-signals-and-made-tables.md): `to_char`, `pg_cancel_backend` and `load --create`.
 - [Places are held as PostGIS prints them](sql/places-are-held-as-postgis-prints-them.md): extended WKB in hexadecimal, two libraries, and our own arcs on the sphere.
 - [The types of sums and averages](sql/the-types-of-sums.md): PostgreSQL's types in 38 digits, and comparisons that cannot overflow.
+- [Three rules decide whether last spaces count](sql/three-rules-for-last-spaces.md): a `VARCHAR` is a `TEXT` with a mark, so PostgreSQL's own rules for `CHAR` can replace our special cases.
 - [Views, intervals and chance](sql/views-intervals-and-chance.md): `random()` that survives retries, and four more features that needed no new operator.
 - [Views keep their dialect](sql/views-keep-their-dialect.md): old text is translated by its tokens.
 - [Which old scales were declared](sql/which-old-scales-were-declared.md): a write rounds only to those.
