@@ -8,6 +8,6 @@ In short: a mark that was added on decoding changed a digest in the log. No rele
 
 **Cause.** `Column` marked every old `VARCHAR(n)` [as one](../../decisions/sql/three-rules-for-last-spaces.md), and so encoded it otherwise. `TableDefinition` hashes those bytes, and the replay refused the commit.
 
-**Fix.** The stored type stays as it was. `Column.declaredType` adds the mark where it is read.
+**Fix.** The stored type was left as it was, and soon afterwards the mark was taken out.
 
-**Test.** `OldFolderTest`, and `TableDefinitionTest.anOldColumnWithALimitKeepsItsBytes`.
+**Test.** `OldFolderTest`, whose folder of revision 14 has such a digest.

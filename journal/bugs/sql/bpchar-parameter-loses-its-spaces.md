@@ -1,13 +1,15 @@
-# A parameter that was declared a BPCHAR lost its last spaces
+# A parameter that is declared a BPCHAR loses its last spaces
 
-Status: fixed
+Status: open
 
-In short: it is bound as a `BPCHAR`, however it is sent.
+In short: mended for a parameter in binary that has no type, and open for one that the client declares a `bpchar`.
 
 2027-01-10. An independent model review of padded texts stored `'a  '` in a `BPCHAR` column, and read `'a'`.
 
-**Cause.** The wire's `bpchar` was a `TEXT` without its last spaces, as it had been before there were columns of that type.
+**Cause.** The wire's `bpchar` is a `TEXT` without its last spaces, as it was before there were columns of that type.
 
-**Fix.** Comparisons first had to [tell a `TEXT` from a `VARCHAR`](../../decisions/sql/three-rules-for-last-spaces.md). Otherwise `text_column = $1` would have begun to ignore the column's last spaces, which neither PostgreSQL nor b35764360 does.
+**Fix, in part.** A parameter that was only inferred to be one [stays open](prepared-coalesce-of-a-char-never-runs.md), and keeps its spaces.
 
-**Test.** `ConstantsTest.aParameterThatIsDeclaredABpcharKeepsItsSpaces`, and `RandomValuesTest.lastSpacesCountAsInPostgres`.
+**Tried, and undone.** [Binding a declared one as a `BPCHAR`](../../decisions/sql/three-rules-for-last-spaces.md). Comparisons would first have to tell a `TEXT` from a `VARCHAR`. As they are, `text_column = $1` would begin to ignore the column's last spaces, which neither PostgreSQL nor b35764360 does.
+
+**Test.** `ConstantsTest.aParameterInBinaryIsReadAsOneInText`, and the expected failure `aParameterThatIsDeclaredABpcharKeepsItsSpaces`.

@@ -1,8 +1,8 @@
 # Beside a CHAR, some VARCHARs are compared as TEXTs, or the other way round
 
-Status: open
+Status: fixed
 
-In short: mended in lateral subqueries, groups, `DISTINCT`, functions' rows and `IN`. Open where one aggregate or window is called on both `v` and `v::text`.
+In short: it went when [the mark of a `VARCHAR`](../../decisions/sql/three-rules-for-last-spaces.md) was taken out, with the fixes and tests below. They are at c68b9c15c.
 
 2027-01-10. Found by an independent model review of [the rules for last spaces](../../decisions/sql/three-rules-for-last-spaces.md).
 

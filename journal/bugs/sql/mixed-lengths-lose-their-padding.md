@@ -18,7 +18,7 @@ Comparing fifty statements with PostgreSQL 15 found these twins:
 | arrays of two lengths, joined or in a `coalesce`; `array_append` of a constant | padded to the longer | each keeps its own |
 | a function's `char[]` argument | lost its padding | keeps it |
 
-**Undone, and then mended.** PostgreSQL's `nullif` of a `CHAR(n)` is padded beside a `VARCHAR` and not beside a `TEXT`. Making it a `TEXT` broke the first, which is what JDBC sends. [The two are now told apart](../../decisions/sql/three-rules-for-last-spaces.md).
+**Undone.** PostgreSQL's `nullif` of a `CHAR(n)` is padded beside a `VARCHAR` and not beside a `TEXT`. Making it a `TEXT` broke the first, which is what JDBC sends. [Telling the two apart](../../decisions/sql/three-rules-for-last-spaces.md) was undone too. `ConstantsTest.nullifTellsATextFromAVarchar` is the expected failure.
 
 **What the fix broke.** A `BPCHAR` was refused in three places where it had worked.
 - A percentile now sorts an array of the key and the value.

@@ -8,6 +8,6 @@ In short: its later uses are a `BPCHAR` of no length, as in PostgreSQL.
 
 **Cause.** The first use gave the parameter its type, with the column's length.
 
-**Fix.** `Parameters` dropped the length, but not that of an array. Now [no parameter takes one](../../decisions/sql/three-rules-for-last-spaces.md).
+**Fix.** `Parameters` drops the length. A comparison with a `CHAR(n)` still happens in that type. An array of them first kept its length, and now takes none.
 
 **Test.** `ConstantsTest.aParameterThatIsUsedTwiceTakesNoPadding`.

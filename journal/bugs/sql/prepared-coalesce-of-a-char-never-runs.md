@@ -12,6 +12,4 @@ In short: the mix is a `BPCHAR` whatever the parameter holds, and however it is 
 
 **Wrong guess.** That only the binary form had the second cause. `EXECUTE` had it too, so both now ask `Prepared.leaveOpen`.
 
-[Three rules](../../decisions/sql/three-rules-for-last-spaces.md) have since replaced this fix.
-
 **Test.** `ConstantsTest.aPreparedMixHasOneTypeWhateverItsParameter` and `aParameterInBinaryIsReadAsOneInText`.

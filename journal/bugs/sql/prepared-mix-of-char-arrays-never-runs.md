@@ -10,6 +10,4 @@ In short: a parameter that was inferred to be a `bpchar[]` is bound with no type
 
 **Fix.** `Prepared.leaveOpen` turns both into the text that a client could have sent.
 
-[Three rules](../../decisions/sql/three-rules-for-last-spaces.md) have since replaced this fix.
-
 **Test.** `ConstantsTest.anArrayOfCharIsReadAlikeHoweverItIsSent`.

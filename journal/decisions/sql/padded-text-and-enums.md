@@ -13,7 +13,7 @@ Schemas that migration tools bring have `CHAR(2)` and enums, and both were refus
 | Padded, as in PostgreSQL | Needs a derived key, so no primary key, index or pruning, which is what such codes are for. |
 | **Without its last spaces** | Chosen. It is its own key, and the length in the type pads it when shown. |
 
-The price is one length for a whole expression, as a decimal has one scale. PostgreSQL ignores last spaces when the other side is a `VARCHAR`, and not when it is a `TEXT`. Tideline first had one type for both, and followed `VARCHAR`. It [now tells them apart](three-rules-for-last-spaces.md).
+The price is one length for a whole expression, as a decimal has one scale. PostgreSQL ignores last spaces when the other side is a `VARCHAR`, and not when it is a `TEXT`. Tideline has one type for both, and follows `VARCHAR`: JDBC sends that, and a padded value that was read must find its row again.
 
 ## Enums
 | held as | |

@@ -1,10 +1,14 @@
-# Three rules decide whether last spaces count
+# Three rules for last spaces were built, and taken out
 
-Status: current
+Status: replaced
 
-In short: a `VARCHAR` is a `TEXT` with a mark, so PostgreSQL's own rules for `CHAR` can replace our special cases.
+In short: a `VARCHAR` is a `TEXT` with a mark, so PostgreSQL's own rules for `CHAR` could replace our special cases. It changed what stored views mean, so [the earlier decision](padded-text-and-enums.md) stands. The code is at c68b9c15c, and what follows describes that.
 
 2027-01-10. Extends [the decision on `CHAR(n)`](padded-text-and-enums.md).
+
+## Why it was taken out
+2751fc384 stored a plain `VARCHAR` column as a `TEXT`, and compared both with a `CHAR` as PostgreSQL compares a `VARCHAR`. Under the rules such a column counted its last spaces. An independent model review showed a view that lost rows at the upgrade, and a stored row that broke its check.
+Nothing stored tells the two apart. Marking new `TEXT` columns instead would move the change to the next dump. A dialect, in which older views, checks and policies keep the old comparison, should do, and was not tried for lack of time.
 
 ## The problem
 Six fixes in one day had each added a case: to `CASE`, to functions of arrays, to parameters that are used twice, to those in binary, to `EXECUTE`. Two more could not be made. PostgreSQL ignores last spaces between a `CHAR` and a `VARCHAR`, and counts them beside a `TEXT`, and here those were one type.

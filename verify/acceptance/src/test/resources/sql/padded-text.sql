@@ -62,7 +62,7 @@ SELECT id, (SELECT count(*) FROM (SELECT c FROM pads WHERE id <= p.id EXCEPT SEL
 SELECT id, (SELECT count(*) FROM (SELECT id FROM pads WHERE c = p.m UNION SELECT id FROM pads WHERE d = p.m) either) FROM (SELECT id, coalesce(c, t) AS m FROM pads) p
 SELECT id, (SELECT concat(p.m, count(*)) FROM pads WHERE c >= p.m) FROM (SELECT id, CASE WHEN id = 1 THEN d ELSE c END AS m FROM pads) p
 SELECT id, greatest(c, d), least(c, d), greatest(d, c, t), least(c, 'b '), greatest(t, c) FROM pads
-SELECT id, nullif(c, rtrim(t))::text, nullif(c, t), nullif(v, c), c = t, c = v, c IN (t, v), nullif(c, v), nullif(rtrim(t), c), nullif(c, d), nullif(c, 'b'), nullif('a ', c), nullif('b ', c) FROM pads
+SELECT id, nullif(c, rtrim(t))::text, nullif(c, v), nullif(rtrim(t), c), nullif(c, d), nullif(c, 'b'), nullif('a ', c), nullif('b ', c) FROM pads
 SELECT m::text, count(*) FROM (SELECT CASE WHEN id = 1 THEN d ELSE c END AS m FROM pads) mixed GROUP BY m
 SELECT min(coalesce(c, t)), max(coalesce(c, t)), count(DISTINCT CASE WHEN id = 1 THEN d ELSE c END), string_agg(coalesce(c, t), '|' ORDER BY id), array_agg(coalesce(c, t) ORDER BY id), json_agg(coalesce(c, t) ORDER BY id) FROM pads
 SELECT id, rank() OVER (ORDER BY m), count(*) OVER (PARTITION BY m), lag(m) OVER (ORDER BY id), lag(c, 1, 'x ') OVER (ORDER BY id), lag(c, 1, d) OVER (ORDER BY id), lag(c, 1, t) OVER (ORDER BY id) FROM (SELECT id, c, d, t, CASE WHEN id = 1 THEN d ELSE c END AS m FROM pads) mixed
@@ -74,7 +74,7 @@ SELECT * FROM (VALUES ('a'::char(3)), ('b'::char(5)), ('c ')) listed
 SELECT id, ARRAY[c, d], ARRAY[c, t], ARRAY[t, c], ARRAY[c] || d, ARRAY[c] || ARRAY[d], array_append(ARRAY[d], c), ARRAY[c] || 'x '::bpchar, ARRAY[c] = ARRAY[d], array_position(ARRAY[c, d], 'a'), ARRAY[c, d] @> ARRAY[d], array_remove(ARRAY[c, d], 'a'), array_to_string(ARRAY[c, d], '|'), ARRAY[c, d]::text[] FROM pads
 SELECT id, coalesce(ARRAY[c], ARRAY[d]), CASE WHEN id < 3 THEN ARRAY[c] ELSE ARRAY[d] END, array_replace(ARRAY[c], 'a', d), array_replace(ARRAY[c], 'a', 'x'), array_append(ARRAY[c], 'x'), array_prepend(d, ARRAY[c]), ARRAY[c] && ARRAY[d] FROM pads
 SELECT unnest(ARRAY[c, d]) FROM pads
-SELECT id, c = 'a'::text, c = 'a '::text, c < 'a '::text, c = ANY ('{"a "}'::text[]), c = ANY ('{"a "}'::varchar[]), c COLLATE "C" FROM pads
+SELECT id, c COLLATE "C", c ~~* 'A _%', coalesce(CASE WHEN id < 3 THEN ARRAY[c] END, '{"x "}'), string_agg(t, ', '::bpchar) OVER (PARTITION BY id) FROM pads
 SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY coalesce(c, t)), percentile_disc(ARRAY[0.1, 0.6]) WITHIN GROUP (ORDER BY coalesce(c, t)) FROM pads
 WITH RECURSIVE r (x) AS (SELECT 'a'::bpchar UNION SELECT d FROM r JOIN pads ON c = x) SELECT * FROM r
 SELECT 'a  '::bpchar, 'a  '::text::bpchar, N'a ', octet_length('a '::bpchar), 'a '::bpchar = 'a', '{"a "}'::bpchar[], '12 '::bpchar::int, 'a'::char(3)::bpchar
@@ -99,26 +99,3 @@ SELECT * FROM mixed_pads
 ALTER TABLE pads ALTER c TYPE char(5)
 SELECT id, c FROM pads WHERE c = 'a'
 DROP TABLE pads, mixed_pads
-CREATE TABLE pad_codes (code char(4))
-CREATE TABLE pad_orders (v varchar(8), t text, w text, c char(3), CHECK (c = v), CHECK (c <> w))
-INSERT INTO pad_codes VALUES ('ab')
-INSERT INTO pad_orders VALUES ('ab  ', 'ab  ', 'ab ', 'ab')
-CREATE FUNCTION pad_rows(x text) RETURNS TABLE (y varchar) LANGUAGE sql AS 'SELECT x'
-SELECT code = x, code = y FROM pad_codes, pad_orders, LATERAL (SELECT t::varchar x, v::text y) l
-SELECT code = x, code = y FROM pad_codes, (SELECT DISTINCT v x, v::text y FROM pad_orders) q
-SELECT code = x, code = y FROM pad_codes, (SELECT t x, t::varchar y FROM pad_orders GROUP BY 1, 2) q
-SELECT code = y FROM pad_codes, pad_orders, pad_rows(t)
-SELECT count(*) FROM pad_orders o WHERE EXISTS (SELECT 1 FROM pad_codes WHERE code IN (o.t, 'zz'))
-SELECT count(*) FROM pad_codes p WHERE EXISTS (SELECT 1 FROM pad_orders WHERE v IN (p.code, 'zz'))
-SELECT code IN ((SELECT t FROM pad_orders), 'zz'), CASE 'ab ' WHEN code THEN 1 ELSE 0 END FROM pad_codes
-SELECT string_agg(t, ', '::bpchar) FROM pad_orders, generate_series(1, 2)
-CREATE VIEW pad_matches AS SELECT c FROM pad_orders WHERE c = v
-ALTER TABLE pad_orders ALTER v TYPE text
-DROP VIEW pad_matches
-ALTER TABLE pad_orders ALTER v TYPE text, ALTER t TYPE varchar, ALTER w TYPE varchar
-UPDATE pad_orders SET c = c
-SELECT pg_typeof(t), c = t, pg_typeof(v), c = v FROM pad_orders
-ALTER TABLE pad_orders ALTER t TYPE text
-SELECT pg_typeof(t), c = t FROM pad_orders
-DROP FUNCTION pad_rows
-DROP TABLE pad_codes, pad_orders

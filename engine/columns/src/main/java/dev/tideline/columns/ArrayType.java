@@ -20,11 +20,6 @@ final class ArrayType extends Type {
     }
 
     @Override
-    public PostgresType declaredAs() {
-        return element.declaredAs().array();
-    }
-
-    @Override
     public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) {
         VectorBuilder elements = new VectorBuilder(element);
         for (Utf8Span text : ArrayText.split(new Utf8Span(bytes, from, to))) {
@@ -48,9 +43,7 @@ final class ArrayType extends Type {
             int dimensions = in.getInt();
             int flags = in.getInt();
             // Texts come under several OIDs.
-            if ((in.getInt() != element.postgres().oid()
-                            && describedElement().kind() != Kind.TEXT
-                            && element.kind() != Kind.BPCHAR)
+            if ((in.getInt() != element.postgres().oid() && describedElement().kind() != Kind.TEXT)
                     || flags >>> 1 != 0
                     || dimensions < 0) {
                 throw badBinary();

@@ -18,11 +18,6 @@ public record Column(String name, Type type, boolean nullable, int longest) {
         this(name, type, nullable, 0);
     }
 
-    /** Earlier builds stored a VARCHAR(n) as a TEXT with a limit. It must stay stored so, since the log has digests of tables' bytes. */
-    public Type declaredType() {
-        return longest > 0 && type.equals(Type.TEXT) ? Type.VARCHAR : type;
-    }
-
     /** A record cannot be read back, and a REGCLASS would keep a name that may change. */
     public void requireStorable() {
         if (type.element() instanceof RecordType || type.element() instanceof NamedOidType) {

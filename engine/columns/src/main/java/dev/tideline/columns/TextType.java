@@ -4,23 +4,9 @@ import java.nio.ByteBuffer;
 
 /** UTF-8 without the zero byte, which sorts by its bytes. */
 final class TextType extends Type {
-    private static final PostgresType VARYING = new PostgresType(1043, 1015, "varchar", "character varying", -1, 'S');
 
-    private final boolean isVarchar;
-
-    TextType(boolean isVarchar) {
+    TextType() {
         super(Kind.TEXT, Layout.TEXT, new PostgresType(25, 1009, "text", "text", -1, 'S'));
-        this.isVarchar = isVarchar;
-    }
-
-    @Override
-    public boolean isVarchar() {
-        return isVarchar;
-    }
-
-    @Override
-    public PostgresType declaredAs() {
-        return isVarchar ? VARYING : postgres();
     }
 
     @Override

@@ -129,10 +129,7 @@ public abstract sealed class Type
     public static final Type REAL = new FloatType(Kind.REAL, new PostgresType(700, 1021, "float4", "real", 4, 'N'));
     public static final Type DOUBLE =
             new FloatType(Kind.DOUBLE, new PostgresType(701, 1022, "float8", "double precision", 8, 'N'));
-    public static final Type TEXT = new TextType(false);
-    /** It equals TEXT, and clients get it as one. Only a comparison with a CHAR tells the two apart. */
-    public static final Type VARCHAR = new TextType(true);
-
+    public static final Type TEXT = new TextType();
     public static final Type DATE = new DateType();
     public static final Type TIMESTAMP = new TimestampType(
             Kind.TIMESTAMP, new PostgresType(1114, 1115, "timestamp", "timestamp without time zone", 8, 'D'));
@@ -306,20 +303,6 @@ public abstract sealed class Type
 
     public final PostgresType postgres() {
         return postgres;
-    }
-
-    /** What a definition calls it, so that a dump makes it again. */
-    public PostgresType declaredAs() {
-        return postgres;
-    }
-
-    public boolean isVarchar() {
-        return false;
-    }
-
-    /** Whether just one of the two is a VARCHAR, or an array of them. */
-    public final boolean isMarkedUnlike(Type other) {
-        return element().isVarchar() != other.element().isVarchar();
     }
 
     public final boolean isArray() {

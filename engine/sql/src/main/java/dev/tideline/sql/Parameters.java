@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -128,7 +129,9 @@ final class Parameters {
                 : TypedExpression.of(new Literal(parameter.value(), parameter.type()));
     }
 
-    private TypedExpression typed(int index, Type type) {
+    /** As in PostgreSQL, a parameter takes no length from a CHAR(n), which would pad it in its other uses. */
+    private TypedExpression typed(int index, Type ofFirstUse) {
+        Type type = ofFirstUse.kind() == Type.Kind.BPCHAR ? PaddedTextType.MIXED : ofFirstUse;
         return TypedExpression.of(
                 new TypedExpression.Untyped((String) given.get(index).value(), _ -> {}, true).as(type));
     }

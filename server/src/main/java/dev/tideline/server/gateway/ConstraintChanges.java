@@ -9,6 +9,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Index;
 import dev.tideline.columns.table.Privilege;
@@ -133,7 +134,8 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
             return;
         }
         TypedExpression value = TypedExpression.of(new Expression.Reference(ordinal, column.type()));
-        Expression endsInSpace = Conditions.compare(Function.NOT_EQUAL, Coercions.withPadding(value), value);
+        Expression endsInSpace = Expressions.test(
+                Function.NOT_EQUAL, Coercions.withPadding(value).value(), Coercions.cast(value.value(), Type.TEXT));
         if (probes.anyRow(table, endsInSpace, write.view(), write.caller())) {
             throw new SqlException(SqlState.NOT_SUPPORTED, TextLimits.spacesInKey(column));
         }
@@ -173,7 +175,7 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
         return new Namespace.Default(check.text(table, QuotingFunctions::delimited), Zone.ofSaved(check.timeZone()));
     }
 
-    TableChecks.Condition bind(Constraint.Check check, Table table) {
+    private TableChecks.Condition bind(Constraint.Check check, Table table) {
         return new TableChecks.Condition(
                 check.name(),
                 Conditions.not(planner.conditionOf(

@@ -42,13 +42,10 @@ record KeptMeanings(ColumnChanges columns, Table before, Table after) {
                 .toList();
         List<String> pieces = new ArrayList<>(check.pieces());
         for (int at = 0; at < moved.size(); at++) {
-            Type old = before.column(check.columns().get(at)).declaredType();
-            Type now = after.column(moved.get(at)).declaredType();
             // PostgreSQL has no operators for VARCHAR, and so keeps a cast at each use of one.
-            if (old.isVarchar() && !now.equals(Type.TEXT)) {
+            if (before.column(check.columns().get(at)).longest() > 0
+                    && !after.column(moved.get(at)).type().equals(Type.TEXT)) {
                 pieces.set(at + 1, followedBy(castTo(Type.TEXT), pieces.get(at + 1)));
-            } else if (old.equals(Type.TEXT) && now.equals(Type.TEXT) && old.isMarkedUnlike(now)) {
-                pieces.set(at + 1, followedBy(castTo(old), pieces.get(at + 1)));
             }
         }
         // A constant that its new type cannot read hides those after it, until it has its cast. Each round casts one or
@@ -105,7 +102,7 @@ record KeptMeanings(ColumnChanges columns, Table before, Table after) {
     }
 
     private static String castTo(Type type) {
-        PostgresType element = type.element().declaredAs();
+        PostgresType element = type.element().postgres();
         // A bare "character" would have one.
         boolean goesByShortName =
                 type.element().kind() == Type.Kind.BPCHAR || type.element().kind() == Type.Kind.ENUM;

@@ -110,8 +110,7 @@ final class TypeChanges {
             }
         }
         for (Constraint constraint : details.constraints()) {
-            if (constraint instanceof Constraint.Check check
-                    && (isAffected(check) || comparesOtherwise(check, before, after))) {
+            if (constraint instanceof Constraint.Check check && isAffected(check)) {
                 Constraint.Check typed = new KeptMeanings(columns, before, after).of(check);
                 write.step(new ObjectChange.DropConstraint(relation.id(), check.name()));
                 constraints.addCheck(relation, typed);
@@ -147,8 +146,8 @@ final class TypeChanges {
                         () -> write.step(new ObjectChange.WidenColumn(
                                 table.id(),
                                 ordinal,
-                                change.old().declaredType(),
-                                change.to().declaredType(),
+                                change.old().type(),
+                                change.to().type(),
                                 change.to().longest(),
                                 table.columns().size())));
     }
@@ -173,19 +172,6 @@ final class TypeChanges {
                 .anyMatch(change -> check.columns().contains(change.ordinal())
                         && (change.successor().isPresent()
                                 || !change.old().type().isDeclaredAs(change.to().type())));
-    }
-
-    /** Between VARCHAR and TEXT, only a comparison with a CHAR changes. */
-    private boolean comparesOtherwise(Constraint.Check check, Table before, Table after) {
-        return changes.stream()
-                        .anyMatch(change -> check.columns().contains(change.ordinal())
-                                && change.old()
-                                        .declaredType()
-                                        .isMarkedUnlike(change.to().declaredType()))
-                && !constraints
-                        .bind(check, before)
-                        .isBroken()
-                        .equals(constraints.bind(check, after).isBroken());
     }
 
     private void addAgain(Index index, Table before) {

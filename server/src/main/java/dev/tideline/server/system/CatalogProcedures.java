@@ -82,7 +82,7 @@ final class CatalogProcedures {
                         function.name().name(),
                         function.resultOid(),
                         function.head().parameters().stream()
-                                .map(parameter -> parameter.type().declaredAs().oid())
+                                .map(parameter -> parameter.type().postgres().oid())
                                 .toList(),
                         false,
                         function.stored().query(),

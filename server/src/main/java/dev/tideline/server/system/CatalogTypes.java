@@ -60,6 +60,7 @@ final class CatalogTypes {
     static final int ANY_ARRAY = 2277;
     static final int ANY_ELEMENT = 2283;
 
+    private static final int VARCHAR = 1043;
     private static final Map<Integer, Entry> BY_OID = new LinkedHashMap<>();
 
     static {
@@ -71,7 +72,7 @@ final class CatalogTypes {
                                 ? type.asArray().element().postgres().oid()
                                 : 0));
         Stream.of(
-                        Type.VARCHAR.declaredAs(),
+                        new PostgresType(VARCHAR, 1015, "varchar", "character varying", -1, 'S'),
                         new PostgresType(1042, 1014, "bpchar", "character", -1, 'S'),
                         new PostgresType(19, 1003, "name", "name", 64, 'S'),
                         new PostgresType(705, 0, "unknown", "unknown", -2, 'X'),
@@ -99,7 +100,7 @@ final class CatalogTypes {
                     column.type().postgres(),
                     column.type().isArray() ? column.type().element().postgres().oid() : 0);
         }
-        return of(column.declaredType().declaredAs().oid());
+        return of(column.longest() > 0 ? VARCHAR : column.type().postgres().oid());
     }
 
     /** A struct's is a hash of its fields, by which format_type finds them again. */

@@ -49,7 +49,7 @@ record ListedFunction(long oid, long schemaOid, StoredView stored, Details detai
         int record = 2249;
         return stored.columns().size() > 1
                 ? record
-                : stored.columns().getFirst().type().declaredAs().oid();
+                : stored.columns().getFirst().type().postgres().oid();
     }
 
     /** In this form PostgreSQL too ties it to what it names. */
@@ -73,6 +73,6 @@ record ListedFunction(long oid, long schemaOid, StoredView stored, Details detai
                 + type.element()
                         .enumLabels()
                         .map(own -> QuotingFunctions.name(own.name()) + (type.isArray() ? "[]" : ""))
-                        .orElse(type.declaredAs().longName());
+                        .orElse(type.postgres().longName());
     }
 }

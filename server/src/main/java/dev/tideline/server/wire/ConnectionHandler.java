@@ -334,8 +334,9 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         List<Parameter> parameters = new ArrayList<>();
         for (int i = 0; i < binary.length; i++) {
             Cancellation.check();
-            parameters.add(
-                    ParameterDecoder.decode(prepared.typeOf(i, binary[i], session), binary[i], bind.value(), zone));
+            Parameter read =
+                    ParameterDecoder.decode(prepared.typeOf(i, binary[i], session), binary[i], bind.value(), zone);
+            parameters.add(prepared.leaveOpen(i, read, session));
         }
         return parameters;
     }

@@ -3,7 +3,6 @@ package dev.tideline.server.wire;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Type;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
@@ -47,13 +46,10 @@ final class ExecuteArguments {
                 .orElseThrow()) {
             row.deliver(Long.MAX_VALUE, batch -> {
                 for (int column = 0; column < types.size() && batch.size() > 0; column++) {
-                    // Only a decimal has more in its type than was asked for.
-                    Type asked = types.get(column).type;
-                    parameters.add(new Planner.Parameter(
-                            asked.element().isDecimal()
-                                    ? row.columns().get(column).type()
-                                    : asked,
-                            batch.column(column).get(0)));
+                    Planner.Parameter read = new Planner.Parameter(
+                            row.columns().get(column).type(),
+                            batch.column(column).get(0));
+                    parameters.add(prepared.leaveOpen(column, read, session));
                 }
             });
         }

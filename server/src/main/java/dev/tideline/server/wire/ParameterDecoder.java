@@ -24,7 +24,20 @@ final class ParameterDecoder {
             return new Parameter(type == WireType.NUMERIC ? Type.decimal(1, 0) : type.type, null);
         }
         Object value = binary ? read(type, bytes) : parse(type, WireMessage.utf8(bytes), zone);
-        return value instanceof BigDecimal number ? decimal(number) : new Parameter(type.type, value);
+        return switch (value) {
+            case BigDecimal number -> decimal(number);
+            case String padded when type == WireType.BPCHAR -> new Parameter(type.type, unpadded(padded));
+            default -> new Parameter(type.type, value);
+        };
+    }
+
+    /** A CHAR's trailing spaces are no part of it as a text. */
+    private static String unpadded(String text) {
+        int end = text.length();
+        while (end > 0 && text.charAt(end - 1) == ' ') {
+            end--;
+        }
+        return text.substring(0, end);
     }
 
     private static Object read(WireType type, byte[] bytes) {

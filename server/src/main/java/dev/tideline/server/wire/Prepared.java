@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Session;
 import dev.tideline.server.session.Signature;
@@ -111,7 +112,7 @@ final class Prepared {
         revision++;
         inferredTypes = new ArrayList<>();
         for (int i = 0; i < Math.max(declaredTypes.size(), inferred.size()); i++) {
-            WireType fallback = i < inferred.size() ? WireType.ofParameter(inferred.get(i)) : WireType.TEXT;
+            WireType fallback = i < inferred.size() ? WireType.of(inferred.get(i)) : WireType.TEXT;
             inferredTypes.add(declared(i) == WireType.UNKNOWN ? fallback : declared(i));
         }
         return new Description(inferredTypes, shape.columns().map(this::asDescribed));
@@ -132,7 +133,23 @@ final class Prepared {
         if (!binary || declared(parameter) != WireType.UNKNOWN) {
             return declared(parameter);
         }
-        return parameter < parameterTypes(session).size() ? inferredTypes.get(parameter) : WireType.UNKNOWN;
+        return parameter < parameterTypes(session).size() && inferredTypes.get(parameter) != WireType.BPCHAR
+                ? inferredTypes.get(parameter)
+                : WireType.UNKNOWN;
+    }
+
+    /**
+     * One that was inferred to be a CHAR, or an array of them, is bound with no type, as it was described. As a TEXT it might change the
+     * result's.
+     */
+    Parameter leaveOpen(int parameter, Parameter read, Session session) {
+        if (read.type() == null || declared(parameter) != WireType.UNKNOWN) {
+            return read;
+        }
+        WireType inferred = parameterTypes(session).get(parameter);
+        return inferred == WireType.BPCHAR || inferred == WireType.BPCHAR_ARRAY
+                ? new Parameter(null, read.value() == null ? null : ValueText.format(read.type(), read.value()))
+                : read;
     }
 
     /** Whether {@link #typeOf} would have to describe it first. */

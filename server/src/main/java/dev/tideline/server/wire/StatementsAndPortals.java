@@ -159,7 +159,7 @@ final class StatementsAndPortals {
         Prepared prepared = prepare(
                 prepare.name(),
                 Excerpt.ours(prepare.text()),
-                prepare.parameterTypes().stream().map(WireType::ofParameter).toList(),
+                prepare.parameterTypes().stream().map(WireType::of).toList(),
                 prepare.text().length());
         // It has no name unless it can be bound.
         statements.remove(prepare.name());

@@ -1,10 +1,10 @@
 package dev.tideline.server.wire;
 
 import dev.tideline.columns.EnumLabels;
-import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A type as clients name it, by its OID. There is one instance for each OID. */
@@ -17,18 +17,17 @@ public final class WireType {
 
     static final WireType TEXT = of(Type.TEXT);
     static final WireType NUMERIC = of(Type.numeric(0));
-    static final WireType VARCHAR = register(1043, Type.VARCHAR);
-    static final WireType BPCHAR = register(1042, PaddedTextType.MIXED);
+    static final WireType VARCHAR = register(1043, Type.TEXT);
+    static final WireType BPCHAR = register(1042, Type.TEXT);
+    static final WireType BPCHAR_ARRAY = register(1014, Type.TEXT_ARRAY);
     /** The client leaves the type to us. */
     static final WireType UNKNOWN = register(705, null);
 
     static {
         int name = 19;
         register(name, Type.TEXT);
-        // The arrays of NAME, VARCHAR and BPCHAR.
-        register(1003, Type.TEXT_ARRAY);
-        register(1015, Type.arrayOf(Type.VARCHAR));
-        register(1014, Type.arrayOf(PaddedTextType.MIXED));
+        // The arrays of VARCHAR and NAME.
+        List.of(1015, 1003).forEach(oid -> register(oid, Type.TEXT_ARRAY));
     }
 
     final int oid;
@@ -45,11 +44,6 @@ public final class WireType {
 
     static WireType of(Type type) {
         return ofOid(type.postgres().oid());
-    }
-
-    /** Unlike a result, a parameter may be a VARCHAR, since that says how it is compared. */
-    static WireType ofParameter(Type type) {
-        return ofOid(type.declaredAs().oid());
     }
 
     static WireType ofOid(int oid) {
@@ -70,9 +64,6 @@ public final class WireType {
             Type decimal = Type.decimal(modifier - 4 >> 16, modifier - 4 & 0xFFFF);
             return known.isArray() ? Type.arrayOf(decimal) : decimal;
         }
-        if (known == null || known.element().kind() == Type.Kind.BPCHAR) {
-            return known != null && known.isArray() ? Type.TEXT_ARRAY : Type.TEXT;
-        }
-        return known;
+        return known == null ? Type.TEXT : known;
     }
 }

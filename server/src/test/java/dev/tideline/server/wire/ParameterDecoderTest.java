@@ -48,8 +48,8 @@ class ParameterDecoderTest {
     }
 
     @Test
-    void aCharKeepsItsSpaces() {
-        assertThat(text(WireType.BPCHAR, " a\t  ")).isEqualTo(" a\t  ");
+    void aCharLosesItsPadding() {
+        assertThat(text(WireType.BPCHAR, " a\t  ")).isEqualTo(" a\t");
         assertThat(text(WireType.VARCHAR, " a  ")).isEqualTo(" a  ");
     }
 

@@ -272,8 +272,7 @@ final class ColumnRules {
                     "ALTER TABLE only widens a column, and the new type does not hold every value of \"%s\", which is %s. Make the table again with a cast."
                             .formatted(old.name(), old.type()));
         }
-        // The commands of earlier builds mark no VARCHAR, and so are replayed as they ran.
-        if (!old.type().isDeclaredAs(widen.to()) || widen.from().isMarkedUnlike(widen.to())) {
+        if (!old.type().isDeclaredAs(widen.to())) {
             requireUnread(ordinal);
         }
         Column wider = new Column(old.name(), widen.to(), old.nullable(), widen.longest());

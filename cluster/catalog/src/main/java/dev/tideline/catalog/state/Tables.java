@@ -34,15 +34,12 @@ record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids, 
     Tables redefine(Table table) {
         StoredTable stored = byId.get(table.id());
         Table old = stored.table();
-        // Structs are equal whatever their fields, and a VARCHAR equals a TEXT.
+        // Structs are equal whatever their fields.
         boolean isSame = table.equals(old)
                 && IntStream.range(0, table.columns().size())
                         .allMatch(at -> table.column(at)
-                                        .type()
-                                        .isDeclaredAs(old.column(at).type())
-                                && !table.column(at)
-                                        .type()
-                                        .isMarkedUnlike(old.column(at).type()));
+                                .type()
+                                .isDeclaredAs(old.column(at).type()));
         return isSame
                 ? this
                 : new Tables(

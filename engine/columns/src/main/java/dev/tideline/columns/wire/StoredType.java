@@ -7,8 +7,7 @@ import dev.tideline.columns.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What is sent and stored for a {@link Type}. An array has the precision and scale of its elements. A VARCHAR is a TEXT with a
- * precision of one, which earlier builds ignore. */
+/** What is sent and stored for a {@link Type}. An array has the precision and scale of its elements. */
 @WireName("Type")
 record StoredType(
         Type.Kind kind,
@@ -32,7 +31,7 @@ record StoredType(
         Type element = type.element();
         return new StoredType(
                 type.kind(),
-                element.isVarchar() ? 1 : element.precision(),
+                element.precision(),
                 element.scale(),
                 type.isArray() ? element.kind() : null,
                 element.enumLabels().orElse(null),
@@ -53,8 +52,7 @@ record StoredType(
         if (labels != null && (labels.name() == null || labels.labels() == null)) {
             throw new MalformedException("An enum is incomplete");
         }
-        boolean isVarchar = named == Type.Kind.TEXT && precision == 1;
-        Type type = labels != null ? labels.type() : isVarchar ? Type.VARCHAR : Type.of(named, precision, scale);
+        Type type = labels == null ? Type.of(named, precision, scale) : labels.type();
         return element == null ? type : Type.arrayOf(type);
     }
 }

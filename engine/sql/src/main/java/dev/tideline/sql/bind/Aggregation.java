@@ -75,7 +75,6 @@ final class Aggregation {
             if (!keys.get(key).type().isItsOwnKey()) {
                 values.set(key, values.remove(keys.size() + measures.size()));
             }
-            values.set(key, Coercions.markedAs(values.get(key), keys.get(key)));
         }
         return new Relation.With(groups.relation(), values);
     }

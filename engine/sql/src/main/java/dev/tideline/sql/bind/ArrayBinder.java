@@ -95,18 +95,14 @@ final class ArrayBinder {
         Expression array = ArrayTerms.toSearch(value, right);
         Optional<ComparisonOperator> comparison =
                 ComparisonOperator.of(test.operator()).map(operator -> test.all() ? operator.negated() : operator);
-        Expression known =
-                Expressions.columnsUsed(array).isEmpty() ? Coercions.cast(binding.fold(array), array.type()) : array;
+        Expression known = Expressions.columnsUsed(array).isEmpty() ? binding.fold(array) : array;
         List<TypedExpression> elements;
         if (known instanceof Literal literal) {
             elements = literal.value() == null
                     ? List.of(TypedExpression.of(new Literal(null, array.type().element())))
                     : ArrayTerms.elements(literal);
         } else if (known instanceof Call listed && listed.function() == Function.ARRAY_OF) {
-            elements = listed.arguments().stream()
-                    .map(element -> TypedExpression.of(
-                            Coercions.cast(element, array.type().element())))
-                    .toList();
+            elements = listed.arguments().stream().map(TypedExpression::of).toList();
         } else {
             return Conditions.notIf(
                     test.all(),
@@ -128,7 +124,7 @@ final class ArrayBinder {
         if (comparison.equals(Optional.of(ComparisonOperator.EQUAL))
                 && !value.is(Type.Kind.REAL)
                 && !array.type().element().equals(Type.REAL)) {
-            return Conditions.notIf(test.all(), Conditions.equalsAny(value, elements, binding::fold));
+            return Conditions.notIf(test.all(), Conditions.in(value, elements, binding::fold));
         }
         List<Expression> each = elements.stream()
                 .map(element -> one(binding, test, value, element))

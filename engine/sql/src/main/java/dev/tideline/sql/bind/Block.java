@@ -13,7 +13,6 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.function.Stability;
 import dev.tideline.sql.tree.ExpressionNode;
-import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
@@ -293,7 +292,7 @@ final class Block {
             return expression;
         }
         if (groupKeys.containsKey(expression)) {
-            return Coercions.markedAs(groupKeys.get(expression), expression);
+            return groupKeys.get(expression);
         }
         if (expression instanceof Call call) {
             for (var merged : relation.binding().mergedColumns().entrySet()) {

@@ -67,7 +67,7 @@ final class CatalogCalls {
         if (name.equals("pg_typeof") && arguments.size() == 1) {
             long unknown = 705;
             long oid = arguments.getFirst() instanceof TypedExpression.Typed(Expression value)
-                    ? value.type().declaredAs().oid()
+                    ? value.type().postgres().oid()
                     : unknown;
             return cast(TypedExpression.of(new Literal(oid, Type.OID)), Type.REGTYPE);
         }

@@ -26,12 +26,6 @@ record Compound(List<Measure> parts, java.util.function.Function<List<Expression
         }
         boolean isExtreme = Set.of(BuiltIn.MIN, BuiltIn.MAX, BuiltIn.ARG_MIN, BuiltIn.ARG_MAX)
                 .contains(measure.function());
-        // PostgreSQL has them only for TEXT.
-        if (type.isVarchar() && Set.of(BuiltIn.MIN, BuiltIn.MAX).contains(measure.function()) && !measure.isMode()) {
-            return of(new Measure(
-                    measure.function(),
-                    List.of(Coercions.cast(measure.arguments().getFirst(), Type.TEXT))));
-        }
         // Packed intervals sort as they should. Other values that are not their own keys do not.
         if (isExtreme
                 && !Intervals.is(TypedExpression.of(measure.arguments().getLast()))

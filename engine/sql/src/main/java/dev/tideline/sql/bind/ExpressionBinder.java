@@ -55,11 +55,9 @@ import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.SessionZone;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -321,17 +319,7 @@ final class ExpressionBinder {
 
     private Expression in(List<TypedExpression> row, List<ExpressionNode> candidates) {
         if (row.size() == 1) {
-            List<TypedExpression> members = new ArrayList<>();
-            Set<TypedExpression> fromElsewhere = new HashSet<>();
-            for (ExpressionNode candidate : candidates) {
-                int reads = scope.block().reads();
-                boolean isNew = scope.block().alreadyBound(candidate).isEmpty();
-                members.add(bind(candidate));
-                if (isNew && scope.block().reads() == reads) {
-                    fromElsewhere.add(members.getLast());
-                }
-            }
-            return Conditions.in(row.getFirst(), members, fromElsewhere, scope.binding()::fold);
+            return Conditions.in(row.getFirst(), all(candidates), scope.binding()::fold);
         }
         return Conditions.or(candidates.stream()
                 .map(member -> RowComparison.of(ComparisonOperator.EQUAL, row, row(member)))
@@ -370,16 +358,9 @@ final class ExpressionBinder {
         if (operand.isEmpty()) {
             return Coercions.condition(bind(tests.getFirst()), "CASE/WHEN");
         }
-        if (tests.size() > 1) {
-            return in(operand, tests);
-        }
-        List<TypedExpression> tested = row(tests.getFirst());
-        // PostgreSQL makes a TEXT of an operand that has no type, so its last spaces count.
-        boolean meetsChar = operand.size() == 1 && tested.getFirst().is(Type.Kind.BPCHAR);
-        return RowComparison.of(
-                ComparisonOperator.EQUAL,
-                meetsChar ? List.of(TypedExpression.of(operand.getFirst().value())) : operand,
-                tested);
+        return tests.size() == 1
+                ? RowComparison.of(ComparisonOperator.EQUAL, operand, row(tests.getFirst()))
+                : in(operand, tests);
     }
 
     private List<TypedExpression> row(ExpressionNode node) {

@@ -49,8 +49,6 @@ final class GroupBy {
     private final List<Expression> keys = new ArrayList<>();
     /** Outputs that are keys by their position or alias. They are bound only once, as they may hold subqueries. */
     private final Map<ExpressionNode, Integer> keyOfOutput = new IdentityHashMap<>();
-
-    private final Map<ExpressionNode, Expression> valueOfOutput = new IdentityHashMap<>();
     /** The key that an expression stands for. An output that repeats an earlier one is a key of its own, and not here. */
     private final Map<Expression, Integer> keyOfValue = new HashMap<>();
 
@@ -108,8 +106,7 @@ final class GroupBy {
         Map<Expression, Expression> keyValues = new HashMap<>();
         keyOfValue.forEach((value, key) -> keyValues.put(value, values.get(key)));
         Map<ExpressionNode, Expression> bound = new IdentityHashMap<>();
-        keyOfOutput.forEach((node, key) -> bound.put(
-                node, Coercions.markedAs(values.get(key), valueOfOutput.getOrDefault(node, values.get(key)))));
+        keyOfOutput.forEach((node, key) -> bound.put(node, values.get(key)));
         compounds.forEach((node, compound) ->
                 bound.put(node, compound.value(part -> values.get(keys.size() + measures.indexOf(part)))));
         groupingIndexes.forEach((node, index) -> bound.put(node, values.get(keys.size() + measures.size() + index)));
@@ -296,7 +293,6 @@ final class GroupBy {
         List<SelectBinder.Item> earlier = items.subList(0, position.getAsInt());
         return keyOfOutput.computeIfAbsent(item.node(), _ -> {
             Expression value = asKey(item.node(), item.bind(scope).value());
-            valueOfOutput.put(item.node(), value);
             return manySets && earlier.stream().anyMatch(other -> gives(other, value))
                     ? newKey(value)
                     : keyOfValue.computeIfAbsent(value, this::newKey);

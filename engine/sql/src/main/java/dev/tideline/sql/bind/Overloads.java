@@ -80,7 +80,7 @@ final class Overloads {
 
     private static boolean suits(TypedExpression term, Type type) {
         return term instanceof TypedExpression.Untyped
-                || Types.common(type, term.value().type())
+                || Types.common(term.value().type(), type)
                         .filter(common ->
                                 common.postgres().oid() == type.postgres().oid())
                         .isPresent();

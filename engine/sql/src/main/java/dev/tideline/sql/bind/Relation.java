@@ -13,7 +13,6 @@ import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;
 import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.sql.typing.BareColumns;
-import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.FixedLengths;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -53,7 +52,7 @@ record Relation(
     static Relation of(Binding binding, Plan plan) {
         List<Reference> variables = new ArrayList<>();
         for (Column column : plan.columns()) {
-            variables.add(new Reference(binding.freshNumber(), column.declaredType()));
+            variables.add(new Reference(binding.freshNumber(), column.type()));
         }
         return new Relation(binding, plan, variables, List.of(), false);
     }
@@ -161,9 +160,6 @@ record Relation(
 
             added.put(expression, all.getLast());
             results.add(all.getLast());
-        }
-        for (int at = 0; at < results.size(); at++) {
-            results.set(at, Coercions.markedAs(results.get(at), expressions.get(at)));
         }
         Plan computed = added.isEmpty() ? input.plan : new Plan.Project(input.plan, definitions, columns);
         return new With(new Relation(binding, computed, all, input.correlations, false, order), results);

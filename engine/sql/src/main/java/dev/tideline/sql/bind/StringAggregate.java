@@ -49,9 +49,7 @@ final class StringAggregate {
     }
 
     private static Expression asText(Expression given) {
-        return given.type().kind() == Type.Kind.BPCHAR || given.type().isVarchar()
-                ? Coercions.cast(given, Type.TEXT)
-                : given;
+        return given.type().kind() == Type.Kind.BPCHAR ? Coercions.cast(given, Type.TEXT) : given;
     }
 
     /** A text that sorts as the rows of a call must. As in PostgreSQL, DISTINCT sorts by its arguments. */

@@ -193,14 +193,10 @@ final class TableFunctions {
         Plan plan = new Plan.Unnest(
                 input.plan(), computed.values().stream().map(input::position).toList(), List.copyOf(series));
         List<Reference> all = new ArrayList<>(input.variables());
-        List<Type> types =
-                new ArrayList<>(plan.types().subList(all.size(), plan.types().size()));
-        for (int at = 0; at < arrays.size(); at++) {
-            // A cast between TEXT and VARCHAR is not in the plan.
-            types.set(
-                    at, types.get(at).equals(Type.TEXT) ? arrays.get(at).type().element() : types.get(at));
-        }
-        types.forEach(type -> all.add(new Reference(rows.binding().freshNumber(), type)));
+        plan.types().stream()
+                .skip(all.size())
+                .toList()
+                .forEach(type -> all.add(new Reference(rows.binding().freshNumber(), type)));
         Relation longer = new Relation(rows.binding(), plan, all, input.correlations(), false, input.order());
         return new Relation.With(
                 rows.binding().naturalOrders().withinEachRow(text, rows, longer, all.getLast()),

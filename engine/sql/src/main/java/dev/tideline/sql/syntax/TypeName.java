@@ -126,8 +126,7 @@ public record TypeName(String name, List<Integer> modifiers, boolean isArray) {
             case "float4" -> Type.REAL;
             case "float8" -> Type.DOUBLE;
             case "interval" -> Type.INTERVAL;
-            case "text", "name", "aclitem", "pg_node_tree" -> Type.TEXT;
-            case "varchar" -> Type.VARCHAR;
+            case "text", "varchar", "name", "aclitem", "pg_node_tree" -> Type.TEXT;
             case "oid", "xid" -> Type.OID;
             case "regclass" -> Type.REGCLASS;
             case "regtype" -> Type.REGTYPE;

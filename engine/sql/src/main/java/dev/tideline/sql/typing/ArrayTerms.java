@@ -96,9 +96,7 @@ public final class ArrayTerms {
                 Coercions.vectorAsArray(array),
                 Type.arrayOf(
                         value instanceof TypedExpression.Typed(Expression left)
-                                ? TextTypes.compared(List.of(value))
-                                        .orElse(left.type())
-                                        .element()
+                                ? left.type().element()
                                 : Type.TEXT));
         if (!typed.type().isArray()) {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
@@ -123,11 +121,9 @@ public final class ArrayTerms {
     }
 
     public static Expression any(TypedExpression value, ComparisonOperator comparison, Expression array) {
-        Type element = array.type().element();
-        Optional<Type> ofTexts = TextTypes.compared(List.of(value, TypedExpression.of(new Literal(null, element))));
-        Expression left = Coercions.typed(value, ofTexts.orElse(element));
+        Expression left = Coercions.typed(value, array.type().element());
         // As in any comparison, a REAL meets another kind of number as a double.
-        Type type = ofTexts.or(() -> Types.commonElement(left.type(), element))
+        Type type = Types.commonElement(left.type(), array.type().element())
                 .map(common -> common.equals(Type.REAL) ? Type.DOUBLE : common)
                 .filter(common -> !(common.key() instanceof OrderedKey.None))
                 .orElseThrow(() -> Coercions.undefined("comparison", List.of(value, TypedExpression.of(array))));

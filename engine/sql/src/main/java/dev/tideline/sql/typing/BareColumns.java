@@ -130,13 +130,6 @@ public final class BareColumns {
     private record Floor(Literal literal, boolean exact) {}
 
     private static Optional<Floor> floor(Literal constant, Type narrow) {
-        if (narrow.kind() == Type.Kind.BPCHAR) {
-            boolean isHeldAlike = narrow.isItsOwnKey()
-                    && constant.type().equals(Type.TEXT)
-                    && constant.value() instanceof String text
-                    && !text.endsWith(" ");
-            return isHeldAlike ? Optional.of(new Floor(new Literal(constant.value(), narrow), true)) : Optional.empty();
-        }
         if (!isLossless(narrow, constant.type())
                 || constant.value() == null
                 || constant.value() instanceof Double number && !Double.isFinite(number)) {

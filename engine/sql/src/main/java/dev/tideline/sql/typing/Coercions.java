@@ -28,7 +28,7 @@ public final class Coercions {
 
     public static Expression cast(Expression expression, Type type) {
         if (expression.type().equals(type)) {
-            return expression.type().isMarkedUnlike(type) ? relabelled(expression, type) : expression;
+            return expression;
         }
         boolean isNull = expression instanceof Literal literal && literal.value() == null;
         if (isNull) {
@@ -40,20 +40,6 @@ public final class Coercions {
                                 || expression.type().element().equals(Type.TIMESTAMPTZ)
                         ? Moments.inSession().cast(expression, type)
                         : new Call(Function.CAST, List.of(expression), type));
-    }
-
-    /** For a value that stands in for another. Equal expressions share one, though only one of them may be a VARCHAR. */
-    public static Expression markedAs(Expression standIn, Expression original) {
-        return standIn.type().equals(original.type()) ? cast(standIn, original.type()) : standIn;
-    }
-
-    /** Between TEXT and VARCHAR no value changes, so the result equals the expression. */
-    private static Expression relabelled(Expression expression, Type type) {
-        return switch (expression) {
-            case Literal literal -> new Literal(literal.value(), type);
-            case Reference reference -> new Reference(reference.column(), type);
-            case Call call -> new Call(call.function(), call.arguments(), type);
-        };
     }
 
     /** The conversions that CAST leaves to a function, so that nothing which knows about CAST takes them to keep order. */
@@ -105,7 +91,7 @@ public final class Coercions {
             return Optional.of(cast(untyped.as(type), type));
         }
         if (term instanceof TypedExpression.Typed(Expression value)
-                && Types.common(type, value.type()).equals(Optional.of(type))) {
+                && Types.common(value.type(), type).equals(Optional.of(type))) {
             return Optional.of(cast(value, type));
         }
         return Optional.empty();
@@ -120,7 +106,7 @@ public final class Coercions {
 
     /** Converts the terms to one type, as the branches of a CASE or a UNION need. */
     public static List<Expression> unify(List<TypedExpression> terms, String construct) {
-        return tryToUnify(terms)
+        return tryToUnify(ofOneLength(terms))
                 .orElseThrow(() -> new SqlException(
                         SqlState.TYPE_MISMATCH,
                         "%s types %s cannot be matched"
@@ -130,6 +116,30 @@ public final class Coercions {
                                                 .map(TypedExpression::typeName)
                                                 .distinct()
                                                 .toList())));
+    }
+
+    /** As in PostgreSQL, a CHAR(n) that comes before texts of other lengths makes them all a CHAR of no length. */
+    private static List<TypedExpression> ofOneLength(List<TypedExpression> terms) {
+        Type first = terms.stream()
+                .filter(term -> term instanceof TypedExpression.Typed)
+                .map(term -> term.value().type())
+                .findFirst()
+                .orElse(Type.TEXT);
+        if (first.kind() != Type.Kind.BPCHAR || terms.stream().allMatch(term -> hasLengthOf(first, term))) {
+            return terms;
+        }
+        return terms.stream()
+                .map(term -> term.is(Type.Kind.BPCHAR) || term.is(Type.Kind.TEXT)
+                        ? term.map(text -> cast(text, PaddedTextType.MIXED))
+                        : term)
+                .toList();
+    }
+
+    /** A parameter's value has no say, since a prepared statement keeps its types. */
+    private static boolean hasLengthOf(Type padded, TypedExpression term) {
+        return term instanceof TypedExpression.Untyped(String text, var _, boolean isParameter)
+                ? (!isParameter && (text == null || text.codePointCount(0, text.length()) == padded.precision()))
+                : term.value().type().equals(padded);
     }
 
     static Optional<List<Expression>> tryToUnify(List<TypedExpression> terms) {
@@ -256,7 +266,7 @@ public final class Coercions {
                 ? new Call(
                         Function.FIT_VARCHAR,
                         List.of(value, Literals.bigint(column.longest()), Literals.text(column.name())),
-                        Type.VARCHAR)
+                        Type.TEXT)
                 : value;
     }
 
@@ -314,7 +324,7 @@ public final class Coercions {
         }
         if (name.name().equals("varchar") && !name.modifiers().isEmpty()) {
             Literal length = Literals.bigint(name.modifiers().getFirst());
-            converted = new Call(Function.LEFT, List.of(converted, length), type);
+            converted = new Call(Function.LEFT, List.of(converted, length), Type.TEXT);
         }
         return TypedExpression.of(fitted(converted, name.placeLimit()));
     }

@@ -7,10 +7,9 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,50 +34,8 @@ public final class Conditions {
                 Type.BOOLEAN);
     }
 
-    /**
-     * IN, with a list. As in PostgreSQL, two or more constant texts first get one type, in which the value has a say.
-     *
-     * @param fromElsewhere the members that name no column of this query, which count as constants for that
-     */
-    public static Expression in(
-            TypedExpression value,
-            List<TypedExpression> list,
-            Set<TypedExpression> fromElsewhere,
-            UnaryOperator<Expression> folder) {
-        Predicate<TypedExpression> isFixed = member -> isConstant(member) || fromElsewhere.contains(member);
-        List<TypedExpression> terms =
-                Stream.concat(Stream.of(value), list.stream()).toList();
-        if (TextTypes.compared(terms).isEmpty()) {
-            return equalsAny(value, list, folder);
-        }
-        List<TypedExpression> constants = list.stream().filter(isFixed).toList();
-        List<Expression> tests = new ArrayList<>();
-        if (constants.size() > 1) {
-            List<TypedExpression> alike =
-                    Coercions.unify(
-                                    Stream.concat(Stream.of(value), constants.stream())
-                                            .toList(),
-                                    "IN")
-                            .stream()
-                            .skip(1)
-                            .map(TypedExpression::of)
-                            .toList();
-            tests.add(equalsAny(value, alike, folder));
-        }
-        list.stream()
-                .filter(member -> constants.size() < 2 || !isFixed.test(member))
-                .forEach(member -> tests.add(compare(Function.EQUAL, value, member)));
-        return or(tests);
-    }
-
-    private static boolean isConstant(TypedExpression term) {
-        return !(term instanceof TypedExpression.Typed(Expression typed))
-                || Expressions.columnsUsed(typed).isEmpty();
-    }
-
-    /** Any texts in the list must be of one type. */
-    public static Expression equalsAny(
-            TypedExpression value, List<TypedExpression> list, UnaryOperator<Expression> folder) {
+    /** IN, with a list. */
+    public static Expression in(TypedExpression value, List<TypedExpression> list, UnaryOperator<Expression> folder) {
         List<TypedExpression> terms = new ArrayList<>(List.of(value));
         terms.addAll(list);
         if (terms.stream().anyMatch(term -> term.is(Type.Kind.REAL)) || hasColumnThatDecidesType(value, list)) {
@@ -115,8 +72,10 @@ public final class Conditions {
     /** PostgreSQL gives two or more constants one type, in which the value has a say, and compares with all else one by one. */
     private static Expression inOneByOne(
             TypedExpression value, List<TypedExpression> list, UnaryOperator<Expression> folder) {
-        Map<Boolean, List<TypedExpression>> members =
-                list.stream().collect(Collectors.partitioningBy(Conditions::isConstant));
+        Map<Boolean, List<TypedExpression>> members = list.stream()
+                .collect(
+                        Collectors.partitioningBy(member -> !(member instanceof TypedExpression.Typed(Expression typed))
+                                || Expressions.columnsUsed(typed).isEmpty()));
         List<TypedExpression> constants = members.get(true);
         if (constants.size() > 1) {
             constants = comparable(
@@ -133,7 +92,7 @@ public final class Conditions {
     }
 
     private static List<Expression> comparable(List<TypedExpression> terms, boolean isEquality) {
-        List<Expression> values = Coercions.tryToUnify(textsAsCompared(terms), Coercions::castToCompare)
+        List<Expression> values = Coercions.tryToUnify(withoutPadding(terms), Coercions::castToCompare)
                 .orElseThrow(() -> Coercions.undefined("comparison", terms));
         values.replaceAll(value -> isEquality && value.type().kind() == Type.Kind.ENUM
                 ? Coercions.cast(value, Type.TEXT)
@@ -141,10 +100,16 @@ public final class Conditions {
         return values;
     }
 
-    static List<TypedExpression> textsAsCompared(List<TypedExpression> terms) {
-        return TextTypes.compared(terms)
-                .map(type -> terms.stream()
-                        .map(term -> TypedExpression.of(Coercions.cast(Coercions.typed(term, type), type)))
+    /** Beside a CHAR(n), a text's last spaces do not count, as a VARCHAR's do not in PostgreSQL. So a value that was read finds its row. */
+    private static List<TypedExpression> withoutPadding(List<TypedExpression> terms) {
+        return terms.stream()
+                .filter(term -> term.is(Type.Kind.BPCHAR))
+                .max(Comparator.comparingInt(term -> term.value().type().precision()))
+                .map(padded -> terms.stream()
+                        .map(term -> term.is(Type.Kind.TEXT) || term.is(Type.Kind.BPCHAR)
+                                ? term.map(text ->
+                                        Coercions.cast(text, padded.value().type()))
+                                : term)
                         .toList())
                 .orElse(terms);
     }

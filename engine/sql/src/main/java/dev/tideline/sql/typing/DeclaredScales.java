@@ -125,7 +125,7 @@ public final class DeclaredScales {
             Expression value = new Reference(index, column.type());
             Scale scale = common(literals.stream().map(row -> constants.getOrDefault(row.get(index), Scale.OPEN)));
             if (scale.longest() > 0) {
-                value = new Call(Function.LEFT, List.of(value, Literals.bigint(scale.longest())), value.type());
+                value = new Call(Function.LEFT, List.of(value, Literals.bigint(scale.longest())), Type.TEXT);
             }
             values.add(scale.isDeclared() ? mark(value) : value);
         }

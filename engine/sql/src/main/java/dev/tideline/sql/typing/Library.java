@@ -235,14 +235,9 @@ public final class Library {
     }
 
     private TypedExpression nullIf(TypedExpression value, TypedExpression other) {
-        // A text is given back in the type in which it is compared, but a CHAR takes no other's length.
-        Expression result = TextTypes.compared(List.of(value, other))
-                .filter(type -> !type.isArray() && !(value.is(Type.Kind.BPCHAR) && type.kind() == Type.Kind.BPCHAR))
-                .map(TextTypes::withoutLength)
-                .map(type -> Coercions.cast(Coercions.typed(value, type), type))
-                .orElseGet(() -> value instanceof TypedExpression.Untyped
-                        ? Coercions.unify(List.of(value, other), "NULLIF").getFirst()
-                        : value.value());
+        Expression result = value instanceof TypedExpression.Untyped
+                ? Coercions.unify(List.of(value, other), "NULLIF").getFirst()
+                : value.value();
         if (other.is(Type.Kind.DOUBLE) || other.is(Type.Kind.REAL)) {
             result = value.is(Type.Kind.REAL)
                             || !Types.isNumber(result.type())

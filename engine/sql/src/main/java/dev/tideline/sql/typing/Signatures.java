@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -110,7 +111,7 @@ final class Signatures {
             if (overload.parameter(index) instanceof Exactly(Type wanted)) {
                 if (!(arguments.get(index) instanceof TypedExpression.Typed(Expression value))) {
                     fit += wanted.equals(Type.TEXT) ? 1 : 0;
-                } else if (Types.common(wanted, value.type()).equals(Optional.of(wanted))) {
+                } else if (Types.common(value.type(), wanted).equals(Optional.of(wanted))) {
                     fit += value.type().equals(wanted) ? arguments.size() : 0;
                 } else {
                     return -1;
@@ -141,7 +142,10 @@ final class Signatures {
 
     private static TypedExpression bind(Overload overload, List<TypedExpression> arguments) {
         SqlSignature signature = overload.signature();
-        Type guess = elementType(overload, arguments).orElseThrow();
+        // A quoted text has its own spaces, and not the padding of the others.
+        Type guess = elementType(overload, arguments)
+                .map(common -> common.kind() == Type.Kind.BPCHAR ? PaddedTextType.MIXED : common)
+                .orElseThrow();
         List<TypedExpression> typed = IntStream.range(0, arguments.size())
                 .mapToObj(index -> TypedExpression.of(
                         Coercions.typed(arguments.get(index), resolve(overload.parameter(index), guess))))

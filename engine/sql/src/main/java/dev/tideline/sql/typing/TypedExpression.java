@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.plan.Expression;
@@ -22,9 +23,11 @@ public sealed interface TypedExpression {
             this(text, _ -> {}, false);
         }
 
-        /** A decimal keeps all its digits, whatever the scale asked for, and a CHAR its spaces. */
+        /** A decimal keeps all its digits, whatever the scale asked for, and the elements of an array of CHAR their spaces. */
         public Literal as(Type wanted) {
-            Type type = text == null && !isParameter ? wanted : TextTypes.withoutLength(wanted);
+            Type type = wanted.isArray() && wanted.element().kind() == Type.Kind.BPCHAR
+                    ? Type.arrayOf(PaddedTextType.MIXED)
+                    : wanted;
             onTyped.accept(type);
             if (text != null && type.isDecimal()) {
                 return Literals.decimal(text);

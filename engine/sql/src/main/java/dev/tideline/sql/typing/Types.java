@@ -1,6 +1,7 @@
 package dev.tideline.sql.typing;
 
 import dev.tideline.columns.Numerics;
+import dev.tideline.columns.PaddedTextType;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Type.Kind;
 import java.util.Optional;
@@ -49,7 +50,7 @@ public final class Types {
                 .isPresent();
     }
 
-    /** The type that values of both can be converted to, if there is one. Of two kinds of text, it is the left. */
+    /** The type that values of both can be converted to, if there is one. */
     public static Optional<Type> common(Type left, Type right) {
         if (left.equals(right)) {
             return Optional.of(left);
@@ -67,8 +68,8 @@ public final class Types {
         if (left.isPlace() && right.isPlace()) {
             return Optional.of(Type.GEOGRAPHY);
         }
-        if (TextTypes.has(left) && TextTypes.has(right)) {
-            return Optional.of(TextTypes.mixed(left));
+        if (left.kind() == Kind.BPCHAR && right.kind() == Kind.BPCHAR) {
+            return Optional.of(PaddedTextType.MIXED);
         }
         // Clients are told that an enum is a text, so that is how they send one.
         if (Set.of(left, right).contains(Type.TEXT) && (left.kind() == Kind.ENUM || right.kind() == Kind.ENUM)) {

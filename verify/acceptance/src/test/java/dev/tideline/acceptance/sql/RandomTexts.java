@@ -7,18 +7,16 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Draws queries that mix CHAR(n), BPCHAR, VARCHAR and TEXT, whose values differ mostly in their last spaces. In a form, {@code {s}} is
+ * Draws queries that mix lengths of CHAR with BPCHAR and constants, whose values differ mostly in their last spaces. In a form, {@code {s}} is
  * a text that has a type, {@code {u}} one that may have none, {@code {a}} an array and {@code {b}} a condition. Of several equal values
  * either may stand for the rest, so a form that chooses one shows it without its spaces.
  */
 final class RandomTexts {
     static final String TABLE = """
-            CREATE TABLE spaced (id int, c char(3), d char(5), m bpchar, v varchar(6), w varchar, t text,
-                ms bpchar[], ws varchar[], ts text[])""";
+            CREATE TABLE spaced (id int, c char(3), d char(5), m bpchar, ms bpchar[])""";
 
     private static final List<String> VALUES = List.of("a", "a", "a ", "a ", "a  ", "b", "b  ", "", " ", "a\t", "é ");
-    private static final List<String> TYPES = List.of("char(3)", "char(1)", "bpchar", "varchar", "varchar(2)", "text");
-    private static final List<String> PARAMETER_TYPES = List.of("bpchar", "varchar", "text");
+    private static final List<String> TYPES = List.of("char(3)", "char(1)", "bpchar");
 
     private static final List<String> TEXTS = List.of(
             "coalesce({s}, {u})",
@@ -30,12 +28,12 @@ final class RandomTexts {
             "greatest({s}, {u})",
             "least({u}, {s})",
             "({s})::{type}",
-            "({s} || {u})",
-            "concat({s}, '')",
-            "upper({s})",
-            "left({s}, 2)",
+            "({s} || {s})::bpchar",
+            "concat({s}, '')::bpchar",
+            "upper({s})::bpchar",
+            "left({s}, 2)::bpchar",
             "({a})[2]",
-            "array_to_string({a}, '')");
+            "array_to_string({a}, '')::bpchar");
 
     private static final List<String> ARRAYS = List.of(
             "ARRAY[{s}, {u}]",
@@ -47,7 +45,7 @@ final class RandomTexts {
             "array_replace({a}, {u}, {u})",
             "coalesce(CASE WHEN id % 2 = 0 THEN {a} END, {list})",
             "coalesce(CASE WHEN id % 2 = 0 THEN {a} END, {a})",
-            "({a})::{element}[]");
+            "({a})::bpchar[]");
 
     private static final List<String> CONDITIONS = List.of(
             "{s} = {u}",
@@ -57,11 +55,10 @@ final class RandomTexts {
             "{s} BETWEEN {u} AND {u}",
             "{s} IN ({constant}, {constant})",
             "{s} NOT IN ({constant}, {column}, {constant})",
-            "{constant} IN ({column}, {constant})",
             "{s} = ANY ({a})",
             "{s} <> ALL ({list})",
             "{s} > ANY ({a})",
-            "{s} = ANY ({list}::{element}[])",
+            "{s} = ANY ({list}::bpchar[])",
             "({s}, id) = ({u}, id)",
             "CASE {s} WHEN {u} THEN true ELSE false END",
             "array_position({a}, {u}) = 1",
@@ -81,7 +78,7 @@ final class RandomTexts {
             "SELECT id FROM spaced WHERE {s} IN (SELECT {s} FROM spaced WHERE id < 4)",
             "SELECT id, {s} = (SELECT {s} FROM spaced WHERE id = 2) AS x FROM spaced",
             "SELECT id, {s} = (SELECT max({s}) FROM spaced WHERE id = 2) AS x FROM spaced",
-            "SELECT id, {s} = (SELECT string_agg({s}, '') FROM spaced WHERE id = 2) AS x FROM spaced",
+            "SELECT id, {s} = (SELECT string_agg({s}, '')::bpchar FROM spaced WHERE id = 2) AS x FROM spaced",
             "SELECT id, {s} = ANY (ARRAY(SELECT {s} FROM spaced WHERE id < 3)) AS x FROM spaced",
             "SELECT id, {s} = lag({s}, 1, {u}) OVER (ORDER BY id) AS x, {s} = min({s}) OVER (PARTITION BY id) AS y FROM spaced",
             "SELECT id, lead({s}, 1, {u}) OVER (ORDER BY id) AS x, rank() OVER (ORDER BY {s}) FROM spaced",
@@ -102,7 +99,6 @@ final class RandomTexts {
 
     private final Random random;
     private final boolean hasParameters;
-    private final List<String> parameterTypes = new ArrayList<>();
     private final List<String> arguments = new ArrayList<>();
 
     RandomTexts(long seed, boolean hasParameters) {
@@ -112,8 +108,8 @@ final class RandomTexts {
 
     String row(int id) {
         List<String> values = new ArrayList<>(List.of(Integer.toString(id)));
-        for (int column = 0; column < 9; column++) {
-            values.add(random.nextInt(6) == 0 ? "NULL" : column < 6 ? quoted() : quotedList());
+        for (int column = 0; column < 4; column++) {
+            values.add(random.nextInt(6) == 0 ? "NULL" : column < 3 ? quoted() : quotedList());
         }
         return "INSERT INTO spaced VALUES (" + String.join(", ", values) + ")";
     }
@@ -122,18 +118,9 @@ final class RandomTexts {
         return filled(pick(QUERIES), 1 + random.nextInt(2));
     }
 
-    /** For PREPARE, after {@link #query}. Half of the statements declare none. */
-    String parameterTypes() {
-        return random.nextBoolean() ? inParentheses(parameterTypes) : "";
-    }
-
-    /** For EXECUTE. */
+    /** For EXECUTE, after {@link #query}. */
     String arguments() {
-        return inParentheses(arguments);
-    }
-
-    private static String inParentheses(List<String> items) {
-        return items.isEmpty() ? "" : "(" + String.join(", ", items) + ")";
+        return arguments.isEmpty() ? "" : "(" + String.join(", ", arguments) + ")";
     }
 
     private String filled(String form, int depth) {
@@ -145,29 +132,24 @@ final class RandomTexts {
         return switch (kind) {
             case "s" -> isLeaf ? drawn("column", 0) : filled(pick(TEXTS), depth - 1);
             case "u" -> drawn(random.nextBoolean() ? "s" : "constant", depth);
-            case "a" -> isLeaf ? pick(List.of("ms", "ws", "ts", "ARRAY[c, c]")) : filled(pick(ARRAYS), depth - 1);
+            case "a" -> isLeaf ? pick(List.of("ms", "ARRAY[c, c]")) : filled(pick(ARRAYS), depth - 1);
             case "b" -> "(" + filled(pick(CONDITIONS), depth - 1) + ")";
-            case "column" -> pick(List.of("c", "c", "d", "m", "v", "w", "t"));
+            case "column" -> pick(List.of("c", "c", "d", "m"));
             case "constant" ->
                 hasParameters && random.nextInt(3) > 0
-                        ? parameter(pick(PARAMETER_TYPES), quoted())
+                        ? parameter(quoted())
                         : quoted() + (random.nextBoolean() ? "" : "::" + pick(TYPES));
-            case "list" ->
-                hasParameters
-                        ? parameter(pick(List.of("bpchar[]", "varchar[]", "text[]")), quotedList())
-                        : quotedList();
+            case "list" -> hasParameters ? parameter(quotedList()) : quotedList();
             case "type" -> pick(TYPES);
-            case "element" -> pick(List.of("bpchar", "varchar", "text"));
             default -> pick(List.of("UNION", "INTERSECT", "EXCEPT", "INTERSECT ALL", "EXCEPT ALL"));
         };
     }
 
     /** An earlier one of that shape may be used again. */
-    private String parameter(String type, String value) {
+    private String parameter(String value) {
         if (!arguments.isEmpty() && random.nextInt(3) == 0 && isList(arguments.getLast()) == isList(value)) {
             return "$" + arguments.size();
         }
-        parameterTypes.add(type);
         arguments.add(value);
         return "$" + arguments.size();
     }

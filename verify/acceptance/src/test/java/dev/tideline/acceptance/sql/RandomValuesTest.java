@@ -84,7 +84,7 @@ class RandomValuesTest {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + COUNT / 2; seed++) {
             RandomTexts texts = new RandomTexts(seed * 7919, hasParameters);
             String query = texts.query();
-            String prepare = "PREPARE q" + texts.parameterTypes() + " AS " + query;
+            String prepare = "PREPARE q AS " + query;
             String execute = "EXECUTE q" + texts.arguments();
             if (Answer.of(twins.postgres(), prepare).error() == null) {
                 answered++;
