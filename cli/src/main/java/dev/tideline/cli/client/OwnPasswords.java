@@ -1,6 +1,7 @@
 package dev.tideline.cli.client;
 
 import dev.tideline.server.wire.WireMessage;
+import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statement.AboutUsers;
 import java.util.ArrayList;
@@ -31,7 +32,9 @@ final class OwnPasswords {
     void learnFrom(List<Statement> statements) {
         for (Statement statement : statements) {
             changeIn(statement)
-                    .filter(change -> change.name().map(user::equals).orElse(true))
+                    .filter(change -> change.name()
+                            .map(name -> name.equals(user) || name.equals(ObjectStatement.SESSION_USER))
+                            .orElse(true))
                     .flatMap(AboutUsers.SetPassword::password)
                     .ifPresent(password -> add(password.text()));
         }

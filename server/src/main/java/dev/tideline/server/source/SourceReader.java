@@ -65,6 +65,9 @@ final class SourceReader {
     private volatile long beatNanos = System.nanoTime();
     private int conflicts;
 
+    /** The check needs every partition's leader. Once it has passed, a poll finds the same faults, and only words them worse. */
+    private boolean needsCheck = true;
+
     SourceReader(
             Catalog catalog,
             Database database,
@@ -128,6 +131,7 @@ final class SourceReader {
                 // It lines up next.
             } catch (IOException | RuntimeException | OutOfMemoryError | LinkageError | StackOverflowError failure) {
                 SqlException error = Errors.forClient(source.toString(), failure);
+                needsCheck |= !mayPass(error);
                 if (error.state() == SqlState.CONCURRENT_CHANGE && ++conflicts < QUIET_CONFLICTS) {
                     rest(Duration.ofMillis(ThreadLocalRandom.current().nextLong(100L * conflicts)));
                 } else {
@@ -180,7 +184,10 @@ final class SourceReader {
         String name = source.definition().topic();
         connection.require(state.directory().permissionsOf(source.owner()), name);
         try (TopicClient topic = new TopicClient(connection, name, clientId(), turn)) {
-            topic.requireAll(saved, this::isOwn);
+            if (needsCheck) {
+                topic.requireAll(saved, this::isOwn);
+                needsCheck = false;
+            }
             topic.follow(saved, this::isOwn);
             PendingMessages pending = new PendingMessages(saved);
             Optional<SqlException> unreachable = askLeaders(topic);

@@ -212,6 +212,12 @@ class LostGatewayTest {
     }
 
     @Test
+    void andAfterOneThatNamesTheSessionsUser() throws SQLException {
+        assertThat(moveAfter("sue", own -> execute(own, "ALTER USER SESSION_USER PASSWORD 'the second password'")))
+                .containsExactly("sue");
+    }
+
+    @Test
     void andAfterOneThatWasRolledBack() throws SQLException {
         assertThat(moveAfter("dee", own -> execute(own, "BEGIN; ALTER USER CURRENT_USER PASSWORD 'undone'; ROLLBACK")))
                 .containsExactly("dee");

@@ -42,10 +42,9 @@ class OpenCatalogIssuesTest {
                 view.formatted("sideways", "", "top", "far.z"),
                 view.formatted("both_ways", "", "top", "z"),
                 "ALTER TABLE grown ADD later int");
-        for (String name : List.of("bare", "qualified", "sideways")) {
+        for (String name : List.of("bare", "qualified", "sideways", "both_ways")) {
             assertThat(CLUSTER.query(0, printed(name))).as(name).containsExactly("6");
         }
-        TestCluster.assertFails("42703", () -> CLUSTER.query(0, printed("both_ways")));
     }
 
     private static String printed(String view) throws SQLException {

@@ -7,15 +7,21 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** One small node with more sources than it has room for the answers of. */
 class ManySourcesTest {
     private static final int SOURCES = 160;
-    private static final int LOCKED_SOURCES = 36;
+
+    /** More than there are turns. */
+    private static final int CROWD = 36;
+
+    private static final String LARGE = "{'id': 1, 'note': '%s'}".formatted("x".repeat(100_000));
     private static final int PARTITIONS = 4;
     private static final int MESSAGES = 400;
 
@@ -25,27 +31,43 @@ class ManySourcesTest {
         try (SourceRig rig = new SourceRig(1, 1, (_, _) -> Map.of());
                 Connection holder = rig.cluster.connect(0);
                 Statement block = holder.createStatement()) {
-            String large = "{'id': 1, 'note': '%s'}".formatted("x".repeat(100_000));
             rig.brokers.createTopic("hers", 1);
             rig.brokers.createTopic("his", 1);
             rig.run("CREATE TABLE hers (id INT)", "CREATE TABLE his (id INT)");
             rig.run("CREATE SOURCE his FROM CONNECTION kafka TOPIC 'his' INTO his");
-            for (int source = 0; source < LOCKED_SOURCES; source++) {
+            for (int source = 0; source < CROWD; source++) {
                 rig.run("CREATE SOURCE s%d FROM CONNECTION kafka TOPIC 'hers' INTO hers".formatted(source));
             }
             rig.await("SELECT DISTINCT state FROM system.sources", "running");
             block.execute("BEGIN; LOCK hers");
 
-            rig.send("hers", large);
+            rig.send("hers", LARGE);
             awaitIn(
                     block,
                     "SELECT count(*) = %d FROM system.sources WHERE lag > 0 OR source_name = 'his'"
-                            .formatted(LOCKED_SOURCES + 1));
-            rig.send("his", large);
+                            .formatted(CROWD + 1));
+            rig.send("his", LARGE);
             awaitIn(block, "SELECT count(*) = 1 FROM his");
 
             block.execute("COMMIT");
-            rig.await("SELECT count(*) FROM hers", Integer.toString(LOCKED_SOURCES));
+            rig.await("SELECT count(*) FROM hers", Integer.toString(CROWD));
+        }
+    }
+
+    @Test
+    void thoseThatTakeTurnsGoOnWhileAPartitionIsOffline() throws Exception {
+        try (SourceRig rig = new SourceRig(1, 2, (_, _) -> Map.of())) {
+            rig.brokers.createTopic(new NewTopic("halved", Map.of(0, List.of(0), 1, List.of(1))));
+            rig.run("CREATE TABLE halved (id INT)");
+            for (int source = 0; source < CROWD; source++) {
+                rig.run("CREATE SOURCE s%d FROM CONNECTION kafka TOPIC 'halved' INTO halved".formatted(source));
+            }
+            rig.await("SELECT DISTINCT state FROM system.sources", "running");
+            rig.brokers.kill(1);
+
+            rig.send("halved", LARGE);
+
+            rig.await("SELECT count(*) FROM halved", Integer.toString(CROWD));
         }
     }
 
