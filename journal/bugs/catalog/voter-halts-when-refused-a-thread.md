@@ -12,7 +12,7 @@ Status: fixed
 
 **Fix.** Its threads have a group of their own (`RaftThreads`). After such a death the voter falls silent, and its node goes on serving. Once 32 threads can be had, it closes Ratis and starts it again behind the fence.
 
-**Test.** `RefusedThreadTest.aVoterThatIsRefusedTheThreadForAnElectionVotesAgainOnceThereAreThreads`. It throws the JVM's error where a thread is made. No real limit was tried, since none binds the superuser.
+**Test.** `RefusedThreadTest.aVoterThatIsRefusedTheThreadForAnElectionVotesAgainOnceThereAreThreads`. It throws the JVM's error where a thread is made.
 
 **Cost.** Meanwhile the voter counts as down for writes.
 
@@ -22,4 +22,4 @@ Status: fixed
 Ratis closes its division on a new thread, and only once. If that thread is refused, the supervisor closes the division itself.
 Tests: `soDoesOneThatIsRefusedTheThreadToCloseRatis`, which replaces an expected failure, and `soDoesOneThatIsRefusedThreadsWhileRatisStarts`, which refuses each place that asks, once.
 
-**By design.** A node still halts if even that closing fails, or if a refusal kills a thread that is not Ratis's. Neither has been seen.
+**By design.** A node still halts if even that closing fails, or if a refusal kills a thread that is not Ratis's.

@@ -3,10 +3,12 @@ package dev.tideline.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -41,6 +43,18 @@ class RefusedThreadTest {
                     "executor",
                     MemoizedSupplier.valueOf(Executors::newCachedThreadPool));
             fail(Internals.get(voter, "voter", "run"));
+        });
+    }
+
+    /** Ratis changes its role on the thread that brings it a request. */
+    @Test
+    void soDoesOneThatIsRefusedAThreadWhileItAnswersAnother(@TempDir Path folder) throws Exception {
+        assertVotesAgain(folder, "raft-vote", voter -> {
+            Object inbox = Internals.get(voter, "voter", "run", "inbox");
+            Method on = inbox.getClass().getDeclaredMethod("on", ExecutorService.class, Callable.class);
+            on.setAccessible(true);
+            Callable<Thread> changeOfRole = Thread::new;
+            on.invoke(inbox, Internals.get(inbox, "voteThread"), changeOfRole);
         });
     }
 

@@ -284,6 +284,9 @@ final class Inbox implements AutoCloseable {
             } catch (Exception e) {
                 run.fail(e instanceof ExecutionException ? e.getCause() : e);
                 reply.completeExceptionally(e);
+            } catch (OutOfMemoryError e) {
+                run.threads.survive(e);
+                reply.completeExceptionally(new IOException("this voter was refused a thread", e));
             }
         });
         return reply;

@@ -93,6 +93,8 @@ final class LeaderWatch implements AutoCloseable {
             }
         } catch (InterruptedException | IOException | RuntimeException failure) {
             run.fail(failure);
+        } catch (OutOfMemoryError failure) {
+            run.threads.survive(failure);
         }
     }
 

@@ -32,11 +32,19 @@ final class RaftThreads extends ThreadGroup {
         if (thread instanceof Daemon
                 && failure instanceof OutOfMemoryError refusal
                 && Heap.isForWantOfThread(refusal)) {
-            wasRefused = true;
-            onRefusal.accept(refusal);
+            survive(refusal);
         } else {
             super.uncaughtException(thread, failure);
         }
+    }
+
+    /** For our own threads that call Ratis, which changes its role on them. Throws the error, unless a thread was refused. */
+    void survive(OutOfMemoryError failure) {
+        if (!Heap.isForWantOfThread(failure)) {
+            throw failure;
+        }
+        wasRefused = true;
+        onRefusal.accept(failure);
     }
 
     boolean wasRefused() {
