@@ -55,6 +55,7 @@ Generated: see [the journal](../README.md).
 - [Revoked USAGE did not reach an open block](access/revoked-schema-usage-does-not-reach-an-open-block.md)
 - [A revoked user granted itself the right again](access/revoked-user-grants-itself-the-right-again.md)
 - [A session could not move after a change of password](access/session-cannot-move-after-a-change-of-password.md): it now learns a password that it sets itself. One that it has never seen still ends it with its node, as it must.
+- [A password set for `SESSION_USER` was not learnt](access/session-user-password-is-not-learnt.md): the proxy learnt a new password under every spelling of the user but that one.
 - [SET ROLE to a user named none kept the rights of the login](access/set-role-to-a-user-named-none-keeps-the-logins-rights.md): The name that means no role was not reserved.
 - [A directory server that said nothing kept leavers in](access/silent-directory-server-kept-leavers-in.md)
 - [A small MERGE under two policies got 53200](access/small-merge-under-two-policies-gets-53200.md): each subquery of each check doubled the plan.
@@ -135,6 +136,8 @@ Generated: see [the journal](../README.md).
 - [A change of type dropped the foreign keys that named the column](catalog/type-change-drops-the-foreign-keys-that-name-a-column.md): A foreign key followed a widened column, but not a replaced one.
 - [An upgrade carried out a drop that had been refused](catalog/upgrade-replays-a-refused-drop.md): a rule that was eased let an old entry pass as the log was replayed.
 - [An upgrade took back a committed migration](catalog/upgrade-takes-back-a-committed-migration.md): a new rule refused an old entry as the log was replayed.
+- [An upgrade undid an ALTER of a table with a VARCHAR(n)](catalog/upgrade-undoes-alters-beside-a-varchar.md): a mark that was added on decoding changed a digest in the log. No release had it.
+- [A voter halted in an election, under a real limit on threads](catalog/voter-halts-in-an-election-under-a-real-thread-limit.md): Ratis starts threads on ours too, and only its own were guarded.
 - [A voter halted when it was refused a thread for an election](catalog/voter-halts-when-refused-a-thread.md)
 - [A voter counted as caught up before it had synced](catalog/voter-is-caught-up-before-its-sync.md)
 - [A voter that could not apply an entry sometimes never closed](catalog/voter-never-closes-after-a-bad-entry.md)
@@ -403,14 +406,16 @@ Generated: see [the journal](../README.md).
 - [An added column could not drop its default](sql/added-column-cannot-drop-its-default.md): PostgreSQL's order of actions refused what the last release took.
 - [Adding decimals dropped digits](sql/adding-decimals-drops-digits.md)
 - [An aggregate's name took no schema](sql/aggregates-name-takes-no-schema.md)
+- [A change between VARCHAR and TEXT was ignored, or changed a view](sql/alter-between-varchar-and-text.md): it went when [the mark of a `VARCHAR`](../../decisions/sql/three-rules-for-last-spaces.md) was taken out, with the fixes and tests below. They are at c68b9c15c.
 - [ALTER TABLE did not drop first](sql/alter-table-does-not-drop-first.md): Actions ran as written, so a new check could be dropped by its own statement.
 - [`arg_max` of a large `jsonb` failed, and its ties went by text](sql/arg-max-of-a-large-jsonb-fails.md): the key that settles a tie is now made only when there is one.
 - [Calls of arg_max take one row](sql/arg-max-takes-one-row.md)
 - [An array of CHAR(n) took elements that were too long](sql/array-of-char-takes-too-long-elements.md): a write trimmed the elements, and checked no length.
 - [A key on a BPCHAR refuses a value that ends in a space](sql/bpchar-key-refuses-last-spaces.md) (**open**): such a key is allowed again, but a value with last spaces gets `0A000`.
-- [A parameter that was declared a BPCHAR lost its last spaces](sql/bpchar-parameter-loses-its-spaces.md): it is bound as a `BPCHAR`, however it is sent.
+- [A parameter that is declared a BPCHAR loses its last spaces](sql/bpchar-parameter-loses-its-spaces.md) (**open**): mended for a parameter in binary that has no type, and open for one that the client declares a `bpchar`.
 - [CASE ran its subquery once for each WHEN](sql/case-runs-its-subquery-for-each-when.md)
 - [A cast of a constant declared no scale](sql/cast-of-a-constant-declared-no-scale.md)
+- [Beside a CHAR, some VARCHARs are compared as TEXTs, or the other way round](sql/char-comparisons-differ-in-subqueries.md): it went when [the mark of a `VARCHAR`](../../decisions/sql/three-rules-for-last-spaces.md) was taken out, with the fixes and tests below. They are at c68b9c15c.
 - [coalesce shifted a vector's subscripts](sql/coalesce-shifts-a-vectors-subscripts.md)
 - [A condition with a subquery guarded nothing](sql/condition-with-a-subquery-guards-nothing.md)
 - [A constant failed only with a row](sql/constant-output-fails-only-with-a-row.md)
@@ -679,6 +684,7 @@ Generated: see [the journal](../README.md).
 - [Under REPEATABLE READ, setval added to the counter](writes/setval-is-ignored-under-repeatable-read.md): A counter that was unused in the snapshot was moved on by a distance.
 - [The shell left its load id behind](writes/shell-leaves-its-load-id-behind.md)
 - [A slow gateway forgot the load id in a read](writes/slow-gateway-forgets-the-load-id-in-a-read.md)
+- [A source that gave up its turn needed every leader](writes/source-that-gave-up-its-turn-needs-every-leader.md): each new consumer began with a check that one offline partition fails.
 - [A star beside an advisory lock locked another key](writes/star-beside-an-advisory-lock-locks-another-key.md): a star was counted as one column.
 - [A stranger made a first load pass for saved](writes/stranger-makes-a-first-load-pass-for-saved.md) (**replaced**)
 - [A stranger marked a table by CREATE TABLE IF NOT EXISTS](writes/stranger-marks-a-table-by-create-if-not-exists.md) (**replaced**)

@@ -209,7 +209,7 @@ Generated: see [the journal](../README.md).
 - [Patterns, signals and made tables](sql/patterns-signals-and-made-tables.md): `to_char`, `pg_cancel_backend` and `load --create`.
 - [Places are held as PostGIS prints them](sql/places-are-held-as-postgis-prints-them.md): extended WKB in hexadecimal, two libraries, and our own arcs on the sphere.
 - [The types of sums and averages](sql/the-types-of-sums.md): PostgreSQL's types in 38 digits, and comparisons that cannot overflow.
-- [Three rules decide whether last spaces count](sql/three-rules-for-last-spaces.md): a `VARCHAR` is a `TEXT` with a mark, so PostgreSQL's own rules for `CHAR` can replace our special cases.
+- [Three rules for last spaces were built, and taken out](sql/three-rules-for-last-spaces.md) (**replaced**): a `VARCHAR` is a `TEXT` with a mark, so PostgreSQL's own rules for `CHAR` could replace our special cases. It changed what stored views mean, so [the earlier decision](padded-text-and-enums.md) stands. The code is at c68b9c15c, and what follows describes that.
 - [Views, intervals and chance](sql/views-intervals-and-chance.md): `random()` that survives retries, and four more features that needed no new operator.
 - [Views keep their dialect](sql/views-keep-their-dialect.md): old text is translated by its tokens.
 - [Which old scales were declared](sql/which-old-scales-were-declared.md): a write rounds only to those.
@@ -275,6 +275,7 @@ Generated: see [the journal](../README.md).
 - [Fuzzing the ports](testing/fuzzing-the-ports.md): one null that stopped every voter for good, and a Parquet file that never ended.
 - [Linting only new files](testing/linting-only-new-files.md): a list of the old ones, a second compilation, and a prefix that hid new classes.
 - [Measuring release 0.2.0](testing/measuring-the-release.md): the raw figures behind the manual, beside older builds and other engines, and what could not be measured again.
+- [No class starts on a crowded machine](testing/no-class-starts-on-a-crowded-machine.md): beyond a quarter of the cores, a class starts only while there are at most 1.25 runnable threads for each.
 - [One queue for the tests](testing/one-queue-for-the-tests.md): a JVM for each class, weights for cores and memory, and simulations that took every core.
 - [Testing SQL against a real PostgreSQL](testing/testing-sql-against-postgresql.md): a real server as the oracle, for written and random queries.
 - [The drill: checking promises from outside](testing/the-drill.md): finding the snapshot that a query read, and testing for a third copy from outside.

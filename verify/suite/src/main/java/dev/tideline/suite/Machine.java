@@ -48,8 +48,8 @@ final class Machine {
         freeCores.release(wanted);
     }
 
-    boolean isOverHalfReserved() {
-        return 2 * freeCores.availablePermits() < cores;
+    boolean isOverAQuarterReserved() {
+        return 4 * (cores - freeCores.availablePermits()) > cores;
     }
 
     int cores() {

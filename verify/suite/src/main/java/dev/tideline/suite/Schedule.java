@@ -58,10 +58,10 @@ final class Schedule {
                 .toList();
     }
 
-    /** Half of the cores are always given out, so other programs' load cannot stop the suite. */
+    /** A quarter of the cores are always given out, so other programs' load cannot stop the suite. */
     private void awaitCalm() throws InterruptedException {
         boolean isCrowded = true;
-        while (isCrowded && machine.isOverHalfReserved()) {
+        while (isCrowded && machine.isOverAQuarterReserved()) {
             isCrowded = crowding.read() > MOST_CROWDING;
         }
     }

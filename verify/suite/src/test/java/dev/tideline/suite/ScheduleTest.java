@@ -55,7 +55,7 @@ class ScheduleTest {
     }
 
     @Test
-    void aCrowdedMachineRunsEveryClassOnLittleOverHalfOfItsCores() throws Exception {
+    void aCrowdedMachineRunsEveryClassOnLittleOverAQuarterOfItsCores() throws Exception {
         List<TestClass> queue = IntStream.range(0, 60)
                 .mapToObj(n -> new TestClass("plain", "Test" + n, Optional.empty()))
                 .toList();
@@ -72,7 +72,7 @@ class ScheduleTest {
             return count;
         });
 
-        assertThat(atOnce).hasSize(60).allMatch(count -> count <= 9);
+        assertThat(atOnce).hasSize(60).allMatch(count -> count <= 5);
     }
 
     @Test
