@@ -130,8 +130,11 @@ record ConstraintChanges(Planner planner, TableProbes probes, Request request, W
 
     private void refuseLastSpaces(Table table, int ordinal) {
         Column column = table.column(ordinal);
-        if (!PaddedTextType.holdsSpaces(column.type())) {
+        if (!PaddedTextType.holdsSpaces(column.type().element())) {
             return;
+        }
+        if (column.type().isArray()) {
+            throw SqlException.notSupported("Adding a key to a BPCHAR[] that has rows (write CHAR(n)[] or TEXT[])");
         }
         TypedExpression value = TypedExpression.of(new Expression.Reference(ordinal, column.type()));
         Expression endsInSpace = Expressions.test(

@@ -61,7 +61,9 @@ record IndexRules(Directory directory, CatalogObject relation) {
         for (int ordinal : key.columns()) {
             Column column = table.column(ordinal);
             // In a key, a CHAR of no length takes no value with last spaces, and so is held as it is compared.
-            if (!column.type().isItsOwnKey() && !PaddedTextType.holdsSpaces(column.type())) {
+            // Logs have such keys, on arrays too, so refusing one here would undo it on replay.
+            if (!column.type().isItsOwnKey()
+                    && !PaddedTextType.holdsSpaces(column.type().element())) {
                 throw new Refusal(
                         SqlState.NOT_SUPPORTED,
                         "A key on \"%s\", of type %s, is not supported".formatted(column.name(), column.type()));

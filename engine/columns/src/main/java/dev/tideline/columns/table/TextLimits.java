@@ -24,7 +24,7 @@ public final class TextLimits {
         List<Vector> vectors = new ArrayList<>(batch.columns());
         for (int index = 0; index < vectors.size(); index++) {
             Column column = table.columns().get(index);
-            if (PaddedTextType.holdsSpaces(column.type())) {
+            if (PaddedTextType.holdsSpaces(column.type().element())) {
                 refuseSpacesInKey(table, index, vectors.get(index));
             } else if (column.type().kind() == Type.Kind.BPCHAR && vectors.get(index) instanceof TextVector padded) {
                 vectors.set(index, cut(padded, column, index));
@@ -44,11 +44,33 @@ public final class TextLimits {
         if (table.keys().stream().noneMatch(key -> key.columns().contains(column))) {
             return;
         }
+        boolean isArray = table.column(column).type().isArray();
         for (int row = 0; row < values.size(); row++) {
-            if (values.get(row) instanceof String text && text.endsWith(" ")) {
+            if (isArray
+                    ? values instanceof TextVector arrays
+                            && !arrays.isNull(row)
+                            && hasLastSpaces(Utf8Span.of(arrays, row))
+                    : endsInSpace(values, row)) {
                 throw new BadRowException(SqlState.NOT_SUPPORTED, spacesInKey(table.column(column)), row, column);
             }
         }
+    }
+
+    private static boolean hasLastSpaces(Utf8Span array) {
+        Vector elements = elementsOf(array);
+        return IntStream.range(0, elements.size()).anyMatch(at -> endsInSpace(elements, at));
+    }
+
+    private static boolean endsInSpace(Vector texts, int row) {
+        return texts.get(row) instanceof String text && text.endsWith(" ");
+    }
+
+    private static Vector elementsOf(Utf8Span array) {
+        VectorBuilder read = new VectorBuilder(Type.TEXT);
+        for (int at = array.from(); at < array.to(); ) {
+            at = PackedArray.read(array.bytes(), at, Type.Layout.TEXT, read);
+        }
+        return read.build();
     }
 
     public static String spacesInKey(Column column) {
@@ -72,11 +94,7 @@ public final class TextLimits {
 
     private static Utf8Span cutElements(Utf8Span array, Column column, int row, int index) {
         int longest = column.type().element().precision();
-        VectorBuilder read = new VectorBuilder(Type.TEXT);
-        for (int at = array.from(); at < array.to(); ) {
-            at = PackedArray.read(array.bytes(), at, Type.Layout.TEXT, read);
-        }
-        Vector elements = read.build();
+        Vector elements = elementsOf(array);
         VectorBuilder trimmed = new VectorBuilder(Type.TEXT);
         for (int at = 0; at < elements.size(); at++) {
             String element = elements.get(at) instanceof String text ? PaddedTextType.unpadded(text) : null;

@@ -117,6 +117,19 @@ class ConstantsTest {
                 .containsExactly("x ");
     }
 
+    /** Logs of earlier builds have such keys, so the catalog must go on taking them. */
+    @Test
+    void norDoesOneOnAnArrayOfThem() throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE keyed_mixes (codes bpchar[] UNIQUE, others bpchar[])",
+                "INSERT INTO keyed_mixes VALUES ('{a,NULL}', '{\"x \"}'), (NULL, '{x}')");
+        assertFails("23505", () -> CLUSTER.execute(0, "INSERT INTO keyed_mixes VALUES ('{a,NULL}')"));
+        assertFails("0A000", () -> CLUSTER.execute(0, "INSERT INTO keyed_mixes VALUES ('{\"a \",NULL}')"));
+        CLUSTER.execute(0, "DELETE FROM keyed_mixes WHERE codes IS NULL");
+        assertFails("0A000", () -> CLUSTER.execute(0, "ALTER TABLE keyed_mixes ADD UNIQUE (others)"));
+    }
+
     @Test
     @KnownIssue(name = "bpchar-key-refuses-last-spaces", failsWith = "a BPCHAR with a key")
     void aKeyOnABpcharTakesLastSpaces() throws SQLException {
