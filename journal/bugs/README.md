@@ -134,6 +134,7 @@ Generated: see [the journal](../README.md).
 - [`--trust-disk`, left in a script, gave up later writes](catalog/trust-disk-left-in-a-script.md): the flag is now good for one override.
 - [Two nodes down during a change of voters stopped the cluster](catalog/two-nodes-down-after-voter-change-stop-cluster.md)
 - [A change of type dropped the foreign keys that named the column](catalog/type-change-drops-the-foreign-keys-that-name-a-column.md): A foreign key followed a widened column, but not a replaced one.
+- [An upgrade refused a key on an array of `BPCHAR`](catalog/upgrade-refuses-a-key-on-a-bpchar-array.md): a type's comparison changed, a catalog rule asked the type, and so replay undid a table.
 - [An upgrade carried out a drop that had been refused](catalog/upgrade-replays-a-refused-drop.md): a rule that was eased let an old entry pass as the log was replayed.
 - [An upgrade took back a committed migration](catalog/upgrade-takes-back-a-committed-migration.md): a new rule refused an old entry as the log was replayed.
 - [An upgrade undid an ALTER of a table with a VARCHAR(n)](catalog/upgrade-undoes-alters-beside-a-varchar.md): a mark that was added on decoding changed a digest in the log. No release had it.
@@ -333,6 +334,7 @@ Generated: see [the journal](../README.md).
 - [A string of a megabyte was refused by an idle node](memory/long-string-is-charged-by-its-words.md): each word and sign inside a string was charged as a token.
 - [Groupings and sorts of long texts got 53200](memory/long-texts-get-53200.md)
 - [One array of millions of elements stopped three nodes](memory/many-elements-stop-three-nodes.md)
+- [Many readers with a backlog stopped the cluster](memory/many-readers-with-a-backlog-stop-the-cluster.md): the cluster's form of the halt that many sources caused on one node.
 - [Many sources with a backlog halted a node](memory/many-sources-with-a-backlog-halt-nodes.md): each consumer could hold a 256th of the heap several times over, and nothing counted the consumers.
 - [Many stages halted a gateway](memory/many-stages-halt-a-gateway.md)
 - [Nested stars halted a node](memory/nested-stars-halt-a-node.md)
@@ -406,8 +408,9 @@ Generated: see [the journal](../README.md).
 - [An added column could not drop its default](sql/added-column-cannot-drop-its-default.md): PostgreSQL's order of actions refused what the last release took.
 - [Adding decimals dropped digits](sql/adding-decimals-drops-digits.md)
 - [An aggregate's name took no schema](sql/aggregates-name-takes-no-schema.md)
-- [A change between VARCHAR and TEXT was ignored, or changed a view](sql/alter-between-varchar-and-text.md): it went when [the mark of a `VARCHAR`](../../decisions/sql/three-rules-for-last-spaces.md) was taken out, with the fixes and tests below. They are at c68b9c15c.
+- [A change between VARCHAR and TEXT was ignored, or changed a view](sql/alter-between-varchar-and-text.md): it went when [the mark of a `VARCHAR`](../../decisions/sql/three-rules-for-last-spaces.md) was taken out, with the fixes and tests below. They are at c68b9c15c. A `VARCHAR` of no length is a `TEXT` again, so the change still does nothing, but no view or check changes its meaning.
 - [ALTER TABLE did not drop first](sql/alter-table-does-not-drop-first.md): Actions ran as written, so a new check could be dropped by its own statement.
+- [A change to `VARCHAR` opened a policy](sql/alter-to-varchar-changes-a-policy.md): views were guarded against a change of the mark, and policies were not.
 - [`arg_max` of a large `jsonb` failed, and its ties went by text](sql/arg-max-of-a-large-jsonb-fails.md): the key that settles a tie is now made only when there is one.
 - [Calls of arg_max take one row](sql/arg-max-takes-one-row.md)
 - [An array of CHAR(n) took elements that were too long](sql/array-of-char-takes-too-long-elements.md): a write trimmed the elements, and checked no length.
@@ -415,7 +418,7 @@ Generated: see [the journal](../README.md).
 - [A parameter that is declared a BPCHAR loses its last spaces](sql/bpchar-parameter-loses-its-spaces.md) (**open**): mended for a parameter in binary that has no type, and open for one that the client declares a `bpchar`.
 - [CASE ran its subquery once for each WHEN](sql/case-runs-its-subquery-for-each-when.md)
 - [A cast of a constant declared no scale](sql/cast-of-a-constant-declared-no-scale.md)
-- [Beside a CHAR, some VARCHARs are compared as TEXTs, or the other way round](sql/char-comparisons-differ-in-subqueries.md): it went when [the mark of a `VARCHAR`](../../decisions/sql/three-rules-for-last-spaces.md) was taken out, with the fixes and tests below. They are at c68b9c15c.
+- [Beside a CHAR, some VARCHARs are compared as TEXTs, or the other way round](sql/char-comparisons-differ-in-subqueries.md) (**open**): without a mark for `VARCHAR`, every text is compared with a `CHAR` as a `VARCHAR` is, and four of the review's nine queries still differ from PostgreSQL.
 - [coalesce shifted a vector's subscripts](sql/coalesce-shifts-a-vectors-subscripts.md)
 - [A condition with a subquery guarded nothing](sql/condition-with-a-subquery-guards-nothing.md)
 - [A constant failed only with a row](sql/constant-output-fails-only-with-a-row.md)
@@ -476,6 +479,7 @@ Generated: see [the journal](../README.md).
 - [A regclass constant in a view is looked up again](sql/regclass-in-a-view-is-looked-up-again.md)
 - [Regular expressions extracted other text](sql/regexp-extracts-other-text.md)
 - [A type's name with a quoted schema was not found](sql/regtype-misses-a-quoted-schema-and-name.md): `to_regtype` now parses a name that has a quote or a dot.
+- [Replacing a view or a function changed a `TEXT` to a `VARCHAR`](sql/replace-changes-text-to-varchar.md): `CREATE OR REPLACE` took the two for one type.
 - [RETURNING gave a longer text than was stored](sql/returning-gives-a-varchar-longer-than-was-stored.md)
 - [ROLLUP merged columns that are alike](sql/rollup-merges-columns-that-are-alike.md)
 - [`round`, `substring` and some Chinese codes differed from PostgreSQL](sql/round-substring-and-chinese-codes-differ.md) (**open**)
@@ -496,7 +500,9 @@ Generated: see [the journal](../README.md).
 - [A change of type checked rows half way](sql/type-change-checks-rows-half-way.md): Each column was converted and checked by itself, by an UPDATE.
 - [A change of type stored its hidden column in JSON](sql/type-change-stores-its-hidden-column-in-json.md): The conversion was the text of an UPDATE, which saw the half-made table.
 - [An upgrade broke a view without listing it](sql/upgrade-breaks-a-view-without-listing-it.md)
+- [An upgrade changed the answers of a function of a `VARCHAR`](sql/upgrade-changes-a-varchar-functions-answers.md): a function's stored types had no mark either.
 - [An upgrade changed views of 55de217c without listing them](sql/upgrade-changes-views-of-55de217c-without-listing-them.md)
+- [An upgrade changed what a `VARCHAR` means beside a `CHAR`](sql/upgrade-changes-what-a-varchar-means-beside-a-char.md): columns from before the mark had none, and so came to be compared as texts.
 - [An upgrade changed what old defaults store](sql/upgrade-changes-what-old-defaults-store.md)
 - [The upgrade from 0171020f broke views that it did not list](sql/upgrade-from-0171020f-breaks-unlisted-views.md): two forms changed their meaning, and the dialect stayed.
 - [The upgrade from 0171020f silently changed some views](sql/upgrade-from-0171020f-silently-changes-a-view.md): no view says which release made it, but the members' revisions say which one last read it.

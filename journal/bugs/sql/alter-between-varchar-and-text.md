@@ -2,7 +2,7 @@
 
 Status: fixed
 
-In short: it went when [the mark of a `VARCHAR`](../../decisions/sql/three-rules-for-last-spaces.md) was taken out, with the fixes and tests below. They are at c68b9c15c.
+In short: it went when [the mark of a `VARCHAR`](../../decisions/sql/three-rules-for-last-spaces.md) was taken out, with the fixes and tests below. They are at c68b9c15c. A `VARCHAR` of no length is a `TEXT` again, so the change still does nothing, but no view or check changes its meaning.
 
 2027-01-10. Found by an independent model review of [the rules for last spaces](../../decisions/sql/three-rules-for-last-spaces.md).
 

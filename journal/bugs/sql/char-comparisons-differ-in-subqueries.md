@@ -1,8 +1,10 @@
 # Beside a CHAR, some VARCHARs are compared as TEXTs, or the other way round
 
-Status: fixed
+Status: open
 
-In short: it went when [the mark of a `VARCHAR`](../../decisions/sql/three-rules-for-last-spaces.md) was taken out, with the fixes and tests below. They are at c68b9c15c.
+In short: without a mark for `VARCHAR`, every text is compared with a `CHAR` as a `VARCHAR` is, and four of the review's nine queries still differ from PostgreSQL.
+
+[The mark](../../decisions/sql/three-rules-for-last-spaces.md) was taken out, with the fixes and tests below. They are at c68b9c15c. Today's expected failure is `ConstantsTest.aComparisonTellsATextFromAVarchar`.
 
 2027-01-10. Found by an independent model review of [the rules for last spaces](../../decisions/sql/three-rules-for-last-spaces.md).
 

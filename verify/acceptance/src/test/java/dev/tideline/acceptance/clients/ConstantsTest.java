@@ -302,6 +302,14 @@ class ConstantsTest {
     }
 
     @Test
+    @KnownIssue(name = "char-comparisons-differ-in-subqueries", failsWith = "a text's last spaces")
+    void aComparisonTellsATextFromAVarchar() throws SQLException {
+        assertThat(CLUSTER.query(0, "SELECT 'a'::char(4) = 'a '::text, 'a'::char(4) = 'a '::varchar"))
+                .as("a text's last spaces")
+                .containsExactly("f|t");
+    }
+
+    @Test
     @KnownIssue(name = "mixed-lengths-lose-their-padding", failsWith = "beside a text")
     void nullifTellsATextFromAVarchar() throws SQLException {
         assertThat(CLUSTER.query(0, "SELECT nullif('a'::char(4), 'b'::text)"))
