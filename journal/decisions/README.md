@@ -280,6 +280,7 @@ Generated: see [the journal](../README.md).
 - [Testing SQL against a real PostgreSQL](testing/testing-sql-against-postgresql.md): a real server as the oracle, for written and random queries.
 - [The drill: checking promises from outside](testing/the-drill.md): finding the snapshot that a query read, and testing for a third copy from outside.
 - [The soak](testing/the-soak.md): telling a leak from noise, and what it found.
+- [What the round's fixes cost on the working day](testing/what-the-rounds-fixes-cost.md): no cost stands out from the noise, and commits take under half of b35764360's time.
 - [Where the time goes on 200 machines](testing/where-the-time-goes.md): the working day on 200 machines, phase by phase, against the hardware's limit.
 
 ## writes

@@ -9,3 +9,4 @@ In short: Ratis starts threads on ours too, and only its own were guarded.
 **Fix.** The threads that bring Ratis requests, and the one that starts elections, end the run as its own threads do. The voter falls silent until there are threads, and its node serves on.
 
 **Test.** `RefusedThreadTest.soDoesOneThatIsRefusedAThreadWhileItAnswersAnother`. The thread that starts elections has none.
+Its first form waited for the votes' thread to inherit a limit, and once under load that never came. Most likely the test itself had started that thread. Now the request throws the error.

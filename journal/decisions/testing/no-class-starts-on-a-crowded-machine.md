@@ -14,4 +14,6 @@ In short: beyond a quarter of the cores, a class starts only while there are at 
 | Ask Linux before each start, but always give out half of the cores | Tried. The load stayed near 80, with some other work on the machine, and the cores were 99% busy with twelve classes. Half was already too many. |
 | **The same, with a quarter** | Built, as `Crowding`. The quarter keeps other programs' load from stopping the suite. |
 
+**It gains less than we hoped.** A full run then had a mean load of 68 and a peak of 102, and took 31 minutes. With half it had 81 and 110, beside other work. Our guess is that several classes start in one lull, before any has started its nodes. Spacing the starts was not tried.
+
 No test's limits, seeds or workload changed. The price is that the suite finds fewer races by accident. To look for them, run a class beside busy loops.

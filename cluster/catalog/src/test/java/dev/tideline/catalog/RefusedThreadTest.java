@@ -1,6 +1,7 @@
 package dev.tideline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -49,13 +50,26 @@ class RefusedThreadTest {
     /** Ratis changes its role on the thread that brings it a request. */
     @Test
     void soDoesOneThatIsRefusedAThreadWhileItAnswersAnother(@TempDir Path folder) throws Exception {
-        assertVotesAgain(folder, "raft-vote", voter -> {
-            Object inbox = Internals.get(voter, "voter", "run", "inbox");
+        try (var cluster = new CatalogCluster(folder, 5).startAll()) {
+            cluster.create(0, "first");
+            Object voter = Internals.get(cluster.node(0), "voter");
+            Object run = Internals.get(voter, "run");
+            Object inbox = Internals.get(run, "inbox");
             Method on = inbox.getClass().getDeclaredMethod("on", ExecutorService.class, Callable.class);
             on.setAccessible(true);
-            Callable<Thread> changeOfRole = Thread::new;
-            on.invoke(inbox, Internals.get(inbox, "voteThread"), changeOfRole);
-        });
+            Callable<byte[]> changeOfRole = () -> {
+                throw new OutOfMemoryError(REFUSAL);
+            };
+
+            var reply = (CompletableFuture<?>) on.invoke(inbox, Internals.get(inbox, "voteThread"), changeOfRole);
+
+            // Had the error ended the thread, as halts a node, there would be no reply.
+            assertThatThrownBy(reply::get).hasRootCauseMessage(REFUSAL);
+            while (Objects.equals(Internals.get(voter, "run"), run)) {
+                Thread.sleep(10);
+            }
+            assertItsVoteCounts(cluster);
+        }
     }
 
     /** The trouble makes a thread of that name ask for another. */
